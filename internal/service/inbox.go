@@ -51,21 +51,39 @@ type InboxPage struct {
 // ReadInbox returns up to limit of the user's deliveries with a cursor above after. If there are none, it
 // waits up to timeout for the first. It reads the disk outside the loop.
 func (u User) ReadInbox(ctx context.Context, after uint64, limit int, timeout time.Duration) (InboxPage, error) {
-	return u.Inbox.readPage(ctx, u.Phone, after, limit, timeout)
+	return Reader{User: u}.ReadInbox(ctx, after, limit, timeout)
+}
+
+// Reader is a program of a user. With a Name, it keeps an acknowledgement of its own beside the user's.
+type Reader struct {
+	User User
+	Name string
+}
+
+// ReadInbox is User.ReadInbox with the acknowledgement of r.
+func (r Reader) ReadInbox(ctx context.Context, after uint64, limit int, timeout time.Duration) (InboxPage, error) {
+	return r.User.Inbox.readPage(ctx, r.User.Phone, r.Name, after, limit, timeout)
+}
+
+// GetReadCursor returns the cursor that r has acknowledged, or 0.
+func (r Reader) GetReadCursor(ctx context.Context) (uint64, error) {
+	return callOnLoop(ctx, r.User.service, func() (uint64, error) {
+		return r.User.member.Messages.GetReadCursor(message.NameReader(r.User.Phone, r.Name)), nil
+	})
 }
 
 // ReadAllDeliveries is User.ReadInbox for the incident log, which gets the entries of every person.
 func (i *Inbox) ReadAllDeliveries(ctx context.Context, after uint64, limit int, timeout time.Duration) (InboxPage, error) {
-	return i.readPage(ctx, logReader, after, limit, timeout)
+	return i.readPage(ctx, logReader, "", after, limit, timeout)
 }
 
-func (i *Inbox) readPage(ctx context.Context, reader string, after uint64, limit int, timeout time.Duration) (InboxPage, error) {
+func (i *Inbox) readPage(ctx context.Context, person, name string, after uint64, limit int, timeout time.Duration) (InboxPage, error) {
 	type selection struct {
 		page    InboxPage
 		entries iter.Seq2[message.Delivery, error] // nil if none follows the cursor
 		last    uint64
 	}
-	inbox := i.member.Messages
+	inbox, reader := i.member.Messages, message.NameReader(person, name)
 	for startedAt := time.Now(); ; {
 		cursor := after
 		selected, err := awaitCondition(ctx, i.handheld, i.waiters, "", timeout-time.Since(startedAt), func() (selected selection, _ bool, _ error) {
@@ -81,7 +99,7 @@ func (i *Inbox) readPage(ctx context.Context, reader string, after uint64, limit
 		if err != nil || selected.entries == nil {
 			return page, err
 		}
-		if err := i.fillPage(&page, reader, selected.entries, newPageLimit(limit)); err != nil {
+		if err := i.fillPage(&page, person, selected.entries, newPageLimit(limit)); err != nil {
 			return InboxPage{}, err
 		}
 		if !page.HasMore {
@@ -119,10 +137,15 @@ func (i *Inbox) fillPage(page *InboxPage, reader string, entries iter.Seq2[messa
 
 // AcknowledgeInbox records that the user has had its entries up to cursor, so that a full inbox may delete them.
 func (u User) AcknowledgeInbox(ctx context.Context, cursor uint64) error {
-	if err := u.sendPhoneReceipts(ctx, cursor, client.PhoneReceived); err != nil {
+	return Reader{User: u}.AcknowledgeInbox(ctx, cursor)
+}
+
+// AcknowledgeInbox is User.AcknowledgeInbox, and also sets the acknowledgement of r.
+func (r Reader) AcknowledgeInbox(ctx context.Context, cursor uint64) error {
+	if err := r.User.sendPhoneReceipts(ctx, cursor, client.PhoneReceived); err != nil {
 		return err
 	}
-	return u.Inbox.acknowledgeCursor(ctx, u.Phone, cursor)
+	return r.User.Inbox.acknowledgeCursor(ctx, message.NameReader(r.User.Phone, r.Name), cursor)
 }
 
 // AcknowledgeLog is User.AcknowledgeInbox for the incident log.

@@ -24,7 +24,7 @@ type backlog struct {
 	deliveredSequence      uint64          // the recipient has every deferred message up to it
 	syncedSequence         uint64          // the deliveredSequence that the disk has
 	lastSequence           uint64          // of the newest deferred message
-	page                   []*deferredTask // undelivered, ascending
+	page                   []*deferredTask // ascending; the first is undelivered
 	unsynced               []uint64        // the sequence numbers of the delivered messages above syncedSequence
 	isWriting, isAbandoned bool
 	timer                  timer.Timer
@@ -37,7 +37,9 @@ func (q *backlog) contains(m *outgoing) bool {
 
 func (q *backlog) dropPage() {
 	for _, deferred := range q.page {
-		deferred.cancel()
+		if !deferred.isDelivered() {
+			deferred.cancel()
+		}
 	}
 	q.page = nil
 }
@@ -86,6 +88,7 @@ type deferredTask struct {
 	sender   *sender
 	backlog  *backlog
 	previous ID // in its page
+	provenance
 }
 
 func (d *deferredTask) getPredecessor() ID {
@@ -108,26 +111,29 @@ func (d *deferredTask) getEnvelope() *envelope {
 	return e
 }
 
-// finish applies a receipt, which covers everything before d in its page.
+// getOffer is not stale, because no drone has the message for this recipient.
+func (d *deferredTask) getOffer() offer { return d.buildOffer(d.sender.Clock, false) }
+
+func (d *deferredTask) isDelivered() bool { return d.destination == nil }
+
+// finish applies the receipt of d. The backlog advances only over messages that all have one.
 func (d *deferredTask) finish(isDelivered bool) {
 	queue := d.backlog
 	if !isDelivered {
 		queue.dropPage()
 		return
 	}
-	for len(queue.page) > 0 && queue.page[0].id.Sequence <= d.id.Sequence {
-		first := queue.page[0]
-		first.cancel()
-		queue.page, queue.unsynced = deleteElement(queue.page, 0, first), append(queue.unsynced, first.id.Sequence)
+	d.cancel()
+	var sequence uint64
+	for len(queue.page) > 0 && queue.page[0].isDelivered() {
+		sequence = queue.page[0].id.Sequence
+		queue.page, queue.unsynced = deleteElement(queue.page, 0, queue.page[0]), append(queue.unsynced, sequence)
 	}
-	d.sender.advanceBacklog(queue, d.id.Sequence)
+	d.sender.advanceBacklog(queue, sequence)
 }
 
 // resumeBacklog loads the next page of the backlog of a stream that has nothing else to deliver.
 func (s *sender) resumeBacklog(key streamKey) {
-	if s.outbox.blockedLanes[key.lane] {
-		return
-	}
 	if queue := s.outbox.backlogs.Get(key); queue.isActive() && len(queue.page) == 0 && s.outbox.getStreamUsage(key).messageCount == 0 && !s.keyring.IsRevoked(key.recipient) {
 		s.schedulePage(queue)
 	}
@@ -157,7 +163,11 @@ func (s *sender) loadPage(queue *backlog) {
 			break
 		}
 		if m := cmp.Or(s.outbox.open.Get(sequence), s.outbox.finished.Get(sequence), decodeSent(record.Value)); queue.contains(m) {
-			added := &deferredTask{task{id: m.id, recipient: queue.recipient, sizeBytes: len(m.Body), isUrgent: m.Urgent, isMayday: m.isMayday()}, s, queue, previous}
+			origin := provenance{createdBy: s.Clock.Now(), isAgeExact: m.run.Nonce == s.Run.Nonce} // no other run has sent anything since
+			if !origin.isAgeExact {
+				origin = s.getRecoveredProvenance()
+			}
+			added := &deferredTask{task{id: m.id, recipient: queue.recipient, sizeBytes: len(m.Body), isUrgent: m.Urgent, isMayday: m.isMayday()}, s, queue, previous, origin}
 			s.dispatcher.addTask(&added.task, added, s.Clock.Now())
 			previous, queue.page = m.id, append(queue.page, added)
 		}

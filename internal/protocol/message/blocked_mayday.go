@@ -8,7 +8,7 @@ import (
 )
 
 // A mayday's predecessors may be out of reach or too large for the recipient's disk, and its sender may be unable to repeat it.
-// The recipient then adds a repeat to its own inbox. That moves no cursor of the mayday's stream and causes no receipt, so the
+// The recipient then adds a repeat to its own inbox. That takes nothing of the mayday's stream and causes no receipt, so the
 // original and its predecessors still arrive in order. See journal/bug-new-lost-repeat.md.
 const (
 	// localRepeatDelay lets the predecessors, or the sender's own repeat, arrive first.
@@ -44,7 +44,7 @@ func (b *inbox) hasEqualRepeat(repeat *Delivery) bool {
 	return id != ID{} && b.contains(id)
 }
 
-// getLocalRepeatID returns an ID that follows original, in a stream of its own. The cursor of that stream shows that the repeat exists.
+// getLocalRepeatID returns an ID that follows original, in a stream of its own. The state of that stream shows that the repeat exists.
 func getLocalRepeatID(original ID) ID {
 	return ID{deriveLaneSender(original.Sender, repeatLanePrefix+original.String()), original.Sequence + 1}
 }
@@ -87,31 +87,11 @@ func (r *receiver) appendLocalRepeat(mayday *arrival) {
 	}
 	repeat.ID, repeat.IsRepeat = getLocalRepeatID(mayday.id), true
 	if r.inbox.hasEqualRepeat(&repeat) {
-		r.inbox.callWhenDurable(r.inbox.repeatIDs.Get(getRepeatKey(&repeat)), func() { mayday.hasRepeat = true })
+		r.inbox.callWhenDurable(func() { mayday.hasRepeat = true })
 	} else if isSmall || r.inbox.reserveSpace(mayday.sizeBytes, true) {
 		r.Counters["message_local_repeats"]++
 		saved := *mayday // releaseArrival discards the body
+		r.inbox.takeMessage(repeat.ID, repeat.ID.Sequence-1, false)
 		r.inbox.appendDelivery(repeat, isSmall, func() { r.appendLocalRepeat(&saved) })
 	}
-}
-
-// appendArrival adds current, whose predecessor the inbox contains. If the store refuses a mayday together with other messages,
-// it is written again without them, as a repeat if its predecessor was among them.
-func (r *receiver) appendArrival(current *arrival) {
-	if current.delivery.IsRepeat && r.inbox.hasEqualRepeat(&current.delivery) {
-		r.inbox.advanceStream(current.id)
-		return
-	}
-	var retryMayday func()
-	if current.isMayday {
-		mayday := *current // releaseArrival discards the body
-		retryMayday = func() {
-			if r.inbox.contains(mayday.predecessor) {
-				r.appendArrival(&mayday)
-			} else if r.isBlockedMayday(&mayday, 0) {
-				r.appendLocalRepeat(&mayday)
-			}
-		}
-	}
-	r.inbox.appendDelivery(current.delivery, r.canUseReserve(current), retryMayday)
 }

@@ -39,11 +39,11 @@ func TestRecipientRepeatsABlockedMaydayOnceAndSkipsNoMessage(t *testing.T) {
 		s.connectThroughOtherDrones()
 		s.restartHandheld(1, nil)
 		s.Run(time.Minute)
-		require.Equal(t, []string{"repeat of " + mayday.String()}, s.readBodies(1))
+		require.Equal(t, []string{"repeat of " + mayday.String(), "1 (early)", "mayday (early)"}, s.readBodies(1))
 		require.True(t, s.handhelds[1].ReadInbox(0, 1)[0].IsRepeat)
 		s.ConnectAll()
 		s.waitUntilIdle()
-		require.Equal(t, []string{"repeat of " + mayday.String(), "0", "1", "mayday"}, s.readBodies(1))
+		require.Equal(t, []string{"repeat of " + mayday.String(), "1 (early)", "mayday (early)", "0", "1", "mayday"}, s.readBodies(1))
 	}
 }
 
@@ -51,13 +51,15 @@ func TestRepeatsOfTheRecipientAndTheSenderMakeOneEntry(t *testing.T) {
 	s, first, mayday := storeMaydayBehindAPartition(t, 1)
 	s.Isolate(mesh.HandheldID(0))
 	s.Connect(mesh.DroneID(2), mesh.HandheldID(1))
-	s.restartWithoutRecords(first) // the sender now repeats the mayday too
-	require.Len(t, s.readBodies(1), 1)
+	s.restartWithoutContent(first) // the sender now repeats the mayday too
+	require.Equal(t, "repeat of "+mayday.String(), s.readBodies(1)[0])
 	s.restartHandheld(1, nil)
-	s.connectThroughOtherDrones()
+	s.Connect(mesh.DroneID(2), mesh.HandheldID(0))
+	s.Run(10 * time.Second)
 	require.True(t, s.listSent(0)[0].IsRepeat)
-	s.connectSenderFirst()
-	require.Equal(t, []string{"repeat of " + mayday.String(), "0", "1", "mayday"}, s.readBodies(1))
+	s.ConnectAll()
+	s.waitUntilIdle()
+	require.Equal(t, []string{"repeat of " + mayday.String(), "1 (early)", "mayday (early)", "0", "1", "mayday"}, s.readBodies(1))
 }
 
 func TestFullDiskRepeatsAMaydayBehindUrgentTextsThatDoNotFit(t *testing.T) {
@@ -105,7 +107,7 @@ func TestRecipientRepeatsABlockedMaydayFromEitherOfItsDrones(t *testing.T) {
 			s.handhelds[0].Crash()
 			s.Isolate(mesh.DroneID(5 - reachedIndex))
 			s.Connect(mesh.DroneID(reachedIndex), mesh.HandheldID(1))
-			s.Run(30 * time.Second)
+			s.Run(blockedTimeout - time.Second)
 			require.Equal(t, []string{"repeat of " + mayday.String()}, s.readBodies(1), "drone %d", reachedIndex)
 		}
 	}

@@ -3,6 +3,7 @@ package message
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
@@ -44,9 +45,8 @@ type Custodian struct {
 	dispatcher *dispatcher
 	loader     *loader
 	ferry      *ferry
-	markPoll   *markPoll
 	held       map[ID]*heldMessage
-	blocked    ordered.Map[mark, struct{}] // the messages of the next mark query
+	blocked    ordered.Map[addressedID, struct{}] // the messages of the next mark query
 	queryTimer timer.Timer
 	throttle   throttle
 
@@ -60,7 +60,6 @@ func NewCustodian(config CustodianConfig) *Custodian {
 	p := newPort(config.Environment, config.Network, config.Keyring)
 	c := &Custodian{port: p, custody: config.Custody, marks: loadMarks(config.Store), dispatcher: &dispatcher{port: p, onRevoked: (*destination).abandonTasks}, held: map[ID]*heldMessage{}, deliveryCounts: map[mesh.Peer]int{}}
 	c.loader, c.ferry = newLoader(c.dispatcher, config.Topology, config.Navigator), newFerry(c.dispatcher, c.marks, config.Topology)
-	c.markPoll = newMarkPoll(c.dispatcher, c.marks, config.Topology)
 	c.dispatcher.isReachable, c.dispatcher.onProbeSkipped = config.Topology.IsReachable, func() {}
 	c.dispatcher.onProbe, c.queryTimer.Fire = c.loader.handleSilence, c.queryBlocked
 	config.Custody.Register(mesh.ProtocolMessage, c)
@@ -97,11 +96,9 @@ func (c *Custodian) handleDatagram(peer mesh.Peer, payload []byte) {
 	case kind == kindProgress:
 		c.handleProgress(origin, readReport(reader))
 	case kind == kindMarkQuery:
-		c.handleMarkQuery(origin, readSummaries(reader))
-	case kind == kindCopyQuery:
-		c.handleCopyQuery(origin, readSummaries(reader))
-	case kind == kindAbsenceQuery:
-		c.handleAbsenceQuery(origin, readSummaries(reader))
+		c.handleMarkQuery(peer, readSummaries(reader))
+	case kind == kindRun:
+		c.handleRun(peer, reader)
 	case kind == kindDirectoryQuery:
 		c.handleDirectoryQuery(origin, reader)
 	case !origin.IsDrone():
@@ -126,9 +123,8 @@ func (c *Custodian) handleReply(origin mesh.NodeID, summaries []summary) {
 	for _, reply := range c.dispatcher.handleReply(origin, summaries) {
 		switch {
 		case reply.verdict == verdictDelivered:
-			c.marks.raiseMark(reply.id, reply.recipient)
-		case reply.verdict == verdictHeld:
-			c.markPoll.recordHolder(origin, reply)
+			c.marks.raiseMark(reply.getStream(), reply.getSpan())
+		case reply.verdict == verdictHeld || reply.verdict == verdictWithheld:
 		case reply.verdict >= verdictBlocked:
 			c.handleBlocked(reply)
 		case origin.IsDrone():
@@ -162,17 +158,18 @@ func (c *Custodian) handleSubmit(sender mesh.NodeID, reader *wire.Reader) {
 	if !e.urgent {
 		c.throttleSubmission(e.id, len(item.Body), senderLag, waitTime)
 	}
-	c.takeCustody(e, &item)
+	c.takeCustody(e, &item, c.Clock.Now()-min(waitTime, maxOfferAge))
 }
 
-func (c *Custodian) takeCustody(e *envelope, item *custody.Item) {
+// takeCustody takes a submission, which its sender had queued at the Clock time queuedAt.
+func (c *Custodian) takeCustody(e *envelope, item *custody.Item, queuedAt time.Duration) {
 	if e.urgent { // the sender may have escalated copies that this drone took as ordinary
 		for _, id := range append([]string{item.ID}, item.Predecessors...) {
 			c.custody.EscalateItem(id)
 		}
 	}
 	if c.held[e.id] == nil {
-		if len(item.Predecessors) > 0 && c.custody.AwaitPredecessors(item, func() { c.takeCustody(e, item) }) {
+		if len(item.Predecessors) > 0 && c.custody.AwaitPredecessors(item, func() { c.takeCustody(e, item, queuedAt) }) {
 			return
 		}
 		if e.hasAudience() && !c.hasDeliveryCapacity(e) {
@@ -183,6 +180,9 @@ func (c *Custodian) takeCustody(e *envelope, item *custody.Item) {
 		if err != nil {
 			c.sendRefusal(e, err.Error())
 			return
+		}
+		if h := c.held[e.id]; h != nil {
+			h.provenance = provenance{queuedAt, true}
 		}
 	}
 	c.acknowledgeWhenConfirmed(e.id)

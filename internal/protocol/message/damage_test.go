@@ -151,7 +151,7 @@ func TestDamagedOutboxRecordAndStreamCursorAreRewrittenFromMemory(t *testing.T) 
 
 func TestDamagedMarkPageIsRewrittenFromMemory(t *testing.T) {
 	f := newMarkFixture()
-	f.raiseMark(buildReceipt(0, 7))
+	f.raiseMark(buildMark(0, 7))
 	f.syncAndRestart()
 	require.Positive(t, f.node.Disk.DamageBytes(f.encodePage(getPageNumber(0))))
 	f.world.Run(3 * time.Second)

@@ -16,7 +16,7 @@ const (
 	kindSubmit         byte = iota + 1 // sender to drone: the lag of its event loop, the age of the message, the predecessors that are not yet stored, and an envelope
 	kindRefusal                        // drone to sender: ID, cause
 	kindProgress                       // among sender and custodians: ID, partner (0 unless confirmed), bitmap of delivered recipients, throttle interval
-	kindDeliver                        // holder to recipient: an envelope
+	kindDeliver                        // holder to recipient: an envelope and an offer
 	kindFlood                          // sender to every handheld: an all-hands envelope
 	kindAnnouncement                   // holder to recipient or ferry: summaries
 	kindReply                          // recipient or drone to a holder: summaries with a verdict
@@ -28,8 +28,7 @@ const (
 	kindRecall                         // custodian to ferry: a recipient whose copies are not needed
 	kindDirectoryQuery                 // sender to drone: ranges of handhelds
 	kindDirectoryReply                 // the reply: those that are reachable
-	kindCopyQuery                      // sender to every drone: summaries, which ask for the held messages between the predecessor and the ID
-	kindAbsenceQuery                   // sender to every drone: summaries, of which they answer all
+	kindRun                            // handheld to drone: its run; drone to handheld: another run of that handheld
 	kindProgressQuery                  // drone to its former partner: the ID of a message whose sender awaits a kindProgress
 )
 
@@ -38,14 +37,12 @@ type verdict byte
 
 const (
 	verdictNoted               verdict = iota // it shows only that an announcement has arrived
-	verdictDelivered                          // a receipt: the recipient has it on disk, with all earlier ones of its stream
+	verdictDelivered                          // a receipt: the recipient has on disk each message of the stream after the predecessor, up to the ID
 	verdictRequested                          // the holder should transmit it
 	verdictBlocked                            // no holder has announced its predecessor
 	verdictBlockedAfterRestart                // the same, and the recipient may have lost that with its disk
-	verdictHeld                               // to a holder's mark query or a copy query: this drone has it in custody, undelivered
-	verdictAbsent                             // to an absence query: this drone has neither it nor an earlier message of its stream
-	verdictHeldFirst                          // to the same: it has the message, and no earlier one
-	verdictHeldEarlier                        // to the same: it has an earlier one
+	verdictHeld                               // to a holder's mark query: this drone has it in custody, undelivered
+	verdictWithheld                           // the recipient has it, but gives no receipt, because another device runs its key
 )
 
 // maxSummaryCount summaries take about 4 KB, and go into one datagram.
@@ -59,6 +56,7 @@ type summary struct {
 	isUrgent        bool // urgent itself, or escalated by a later urgent message
 	isMayday        bool // see envelope.isMayday
 	verdict         verdict
+	offer           offer // of an announcement
 }
 
 // The flags of an encoded summary. The verdict is in the bits above them.
@@ -66,6 +64,7 @@ const (
 	summaryIsUrgent = 1 << iota
 	summaryStartsStream
 	summaryIsMayday
+	summaryHasOffer
 	summaryVerdictUnit
 )
 
@@ -77,16 +76,34 @@ func (s *summary) buildReply(answer verdict) summary {
 	return summary{recipient: s.recipient, id: s.id, isUrgent: s.isUrgent, verdict: answer}
 }
 
+// buildReceipt returns the receipt that names the messages of stream in delivered.
+func buildReceipt(stream streamID, delivered span) summary {
+	receipt := summary{recipient: stream.recipient, id: ID{stream.sender, delivered.last}, verdict: verdictDelivered}
+	if delivered.after > 0 {
+		receipt.predecessor = ID{stream.sender, delivered.after}
+	}
+	return receipt
+}
+
+func (s *summary) getStream() streamID { return streamID{s.id.Sender, s.recipient} }
+
+// getSpan returns the sequence numbers that a receipt names.
+func (s *summary) getSpan() span { return span{s.predecessor.Sequence, s.id.Sequence} }
+
 // appendSummaries omits the recipient and the sender of a summary in the stream of the previous one.
 func appendSummaries(buffer wire.Buffer, summaries []summary) wire.Buffer {
 	for index, s := range summaries {
 		startsStream := index == 0 || !s.hasSameStream(&summaries[index-1])
-		flags := encodeFlag(s.isUrgent, summaryIsUrgent) | encodeFlag(startsStream, summaryStartsStream) | encodeFlag(s.isMayday, summaryIsMayday)
+		flags := encodeFlag(s.isUrgent, summaryIsUrgent) | encodeFlag(startsStream, summaryStartsStream) | encodeFlag(s.isMayday, summaryIsMayday) |
+			encodeFlag(s.offer != offer{}, summaryHasOffer)
 		buffer = buffer.Byte(flags | byte(s.verdict)*summaryVerdictUnit)
 		if startsStream {
 			buffer = buffer.Node(s.recipient).Peer(s.id.Sender)
 		}
 		buffer = appendPredecessor(buffer.Uint(s.id.Sequence), s.id, s.predecessor).Size(s.sizeBytes)
+		if flags&summaryHasOffer != 0 {
+			buffer = s.offer.appendTo(buffer)
+		}
 	}
 	return buffer
 }
@@ -101,6 +118,9 @@ func readSummaries(reader *wire.Reader) (summaries []summary) {
 		s.id = readSequence(reader, s.id.Sender)
 		s.predecessor, s.sizeBytes = readPredecessor(reader, s.id), reader.Count(mesh.MaxPayloadBytes)
 		s.isUrgent, s.isMayday, s.verdict = flags&summaryIsUrgent != 0, flags&summaryIsMayday != 0, verdict(flags/summaryVerdictUnit)
+		if s.offer = (offer{}); flags&summaryHasOffer != 0 {
+			s.offer = readOffer(reader)
+		}
 		if reader.Err() != nil {
 			return nil
 		}

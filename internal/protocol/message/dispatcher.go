@@ -179,7 +179,7 @@ func (d *dispatcher) handleReply(origin mesh.NodeID, summaries []summary) []summ
 		if answered != nil && answered.pushedAt != 0 {
 			d.recordRoundTrip(d.Clock.Now() - answered.pushedAt)
 		}
-		d.applyReceipt(s.recipient, s.id)
+		d.applyReceipt(s.getStream(), s.getSpan())
 	}
 	return summaries
 }
@@ -197,15 +197,15 @@ func (t *task) serveRequest(isUrgent bool) {
 	t.transmitMessage(isUrgent)
 }
 
-// applyReceipt finishes the tasks of the stream of last, up to it.
-func (d *dispatcher) applyReceipt(recipient mesh.NodeID, last ID) {
-	for {
-		stream := d.destinations.Get(recipient).listStream(last.Sender)
-		if len(stream) == 0 || stream[0].id.Sequence > last.Sequence {
+// applyReceipt finishes the tasks of stream that delivered contains, and no others.
+func (d *dispatcher) applyReceipt(stream streamID, delivered span) {
+	for target := d.destinations.Get(stream.recipient); target != nil; target = d.destinations.Get(stream.recipient) {
+		index := target.findIndex(ID{stream.sender, delivered.after + 1})
+		if index == len(target.tasks) || compareIDs(target.tasks[index].id, ID{stream.sender, delivered.last}) > 0 {
 			return
 		}
 		d.RecordSuccess(false)
-		stream[0].payload.finish(true)
+		target.tasks[index].payload.finish(true)
 	}
 }
 

@@ -73,7 +73,9 @@ func (e *Endpoint) Tick() {
 		e.receiver.arrivals.expireArrivals(now)
 		e.receiver.retryBuffered()
 		e.receiver.repeatBlockedMaydays()
+		e.receiver.advanceBlockedTimes(reclaimInterval)
 	}
+	e.sender.runs.announceRun()
 	e.port.timers.Tick()
 }
 
@@ -110,7 +112,7 @@ func (e *Endpoint) Send(request Request) (Status, error) {
 // ReadStatus returns the status of a message of this handheld, or an error of store.Store.Get.
 func (e *Endpoint) ReadStatus(id string) (Status, error) {
 	parsed, _ := ParseID(id) // no message has the zero ID
-	m, err := e.outbox.findVisibleMessage(parsed.Sequence)
+	m, err := e.outbox.findMessage(parsed.Sequence)
 	if err != nil || m.id != parsed {
 		return Status{}, cmp.Or(err, store.ErrNotFound)
 	}
@@ -146,7 +148,7 @@ func (e *Endpoint) GetOpenCount() int {
 // SetNoticeBuilder sets the source of the notices about revoked recipients. It must precede the first Tick.
 func (e *Endpoint) SetNoticeBuilder(buildNotice NoticeBuilder) { e.sender.buildNotice = buildNotice }
 
-// SetLossNoticeBuilder is SetNoticeBuilder for the messages that neither this handheld nor any drone still has.
+// SetLossNoticeBuilder is SetNoticeBuilder for the messages that neither this handheld nor any drone in their recipient's reach still has.
 func (e *Endpoint) SetLossNoticeBuilder(buildNotice NoticeBuilder) {
 	e.sender.buildLossNotice = buildNotice
 }
@@ -201,7 +203,8 @@ func (e *Endpoint) SetReaders(listReaders func(Delivery) []string) {
 	e.inbox.listReaders, e.inbox.scannedCursor = listReaders, 0
 }
 
-// Acknowledge records that reader has had its entries up to cursor. It ignores a cursor beyond the newest entry.
+// Acknowledge records that reader has had its entries up to cursor. A reader from NameReader acknowledges for its person too.
+// It ignores a cursor beyond the newest entry.
 func (e *Endpoint) Acknowledge(reader string, cursor uint64) {
 	e.inbox.acknowledgeCursor(reader, cursor)
 	e.receiver.retryBuffered()
@@ -236,9 +239,12 @@ func (e *Endpoint) handleDatagram(origin mesh.Peer, payload []byte) {
 	case kindReply:
 		replies := e.sender.dispatcher.handleReply(origin.ID, readSummaries(reader))
 		e.receiver.handleMarks(origin.ID, replies)
-		e.sender.recordCopies(origin.ID, replies)
 		e.sender.recordHolder(origin.ID, replies)
-		e.sender.recordAbsences(origin.ID, replies)
+		e.sender.handleVerdicts(origin.ID, replies)
+	case kindRun:
+		if shown := reader.Run(); origin.ID.IsDrone() && reader.Err() == nil {
+			e.port.RaiseRun(shown)
+		}
 	case kindDirectoryReply:
 		e.sender.handleDirectoryReply(origin.ID, readRanges(reader))
 	case kindAnnouncement:

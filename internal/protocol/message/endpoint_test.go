@@ -18,7 +18,7 @@ func TestMessagePassesThroughEveryStateWithFewDatagrams(t *testing.T) {
 	var kinds []byte
 	s.Filter = func(datagram harness.Datagram) bool {
 		require.NotContains(t, string(datagram.Payload), "bridge")
-		if kind := getKind(datagram); kind != 0 {
+		if kind := getKind(datagram); kind != 0 && kind != kindRun {
 			kinds = append(kinds, kind)
 		}
 		return true
@@ -205,7 +205,9 @@ func TestTamperedEnvelopeIsNotDelivered(t *testing.T) {
 		}
 		s.waitForState(s.sendText(0, "original", recipients...), Stored)
 		const urgentFlagIndex = 14 // a transport hint; the authentic flag is in the content
-		for index := 1; index < len(original.Payload); index++ {
+		e, err := decodeEnvelope(original.Payload[1:])
+		require.NoError(t, err)
+		for index := 1; index <= len(e.appendTo(nil)); index++ { // the offer that follows is the holder's
 			tampered := original
 			tampered.Payload = bytes.Clone(original.Payload)
 			tampered.Payload[index] ^= 2

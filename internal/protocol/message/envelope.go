@@ -22,6 +22,7 @@ const (
 	envelopeIsUrgent = 1 << iota
 	envelopeIsUnicast
 	envelopeIsMayday
+	envelopeHasSpans
 )
 
 // envelope is a message as drones see it: addressing and order in the clear, and the content sealed.
@@ -36,6 +37,8 @@ type envelope struct {
 	// predecessor applies to the recipients in audience that have no slot.
 	predecessor ID
 	slots       []slot // ascending by recipient
+	// starts is nil in the envelopes of formats 1 to 4.
+	starts *spanStarts
 	// shared is the sealed content of a message with several recipients, stored once.
 	shared []byte
 }
@@ -72,6 +75,14 @@ func (e *envelope) getSlot(recipient mesh.NodeID) slot {
 	return slot{recipient: recipient, predecessor: e.predecessor}
 }
 
+// getSpan returns the span of e in its stream to recipient.
+func (e *envelope) getSpan(recipient mesh.NodeID) span {
+	if e.starts == nil {
+		return span{e.id.Sequence - 1, e.id.Sequence}
+	}
+	return span{e.starts.getStart(recipient), e.id.Sequence}
+}
+
 func (e *envelope) newTask(recipient mesh.NodeID) task {
 	return task{id: e.id, recipient: recipient, sizeBytes: len(e.getSlot(recipient).sealed) + len(e.shared), isUrgent: e.urgent, isMayday: e.isMayday}
 }
@@ -81,6 +92,9 @@ func (e *envelope) appendForRecipient(buffer wire.Buffer, recipient mesh.NodeID)
 	reduced := *e
 	if !e.hasAudience() {
 		reduced.slots = []slot{e.getSlot(recipient)}
+		if e.starts != nil {
+			reduced.starts = &spanStarts{common: e.starts.getStart(recipient)}
+		}
 	}
 	return reduced.appendTo(buffer)
 }
@@ -90,8 +104,12 @@ func (e *envelope) appendTo(buffer wire.Buffer) wire.Buffer {
 }
 
 func (e *envelope) appendHeader(buffer wire.Buffer) wire.Buffer {
-	flags := encodeFlag(e.urgent, envelopeIsUrgent) | encodeFlag(e.isUnicast, envelopeIsUnicast) | encodeFlag(e.isMayday, envelopeIsMayday)
+	flags := encodeFlag(e.urgent, envelopeIsUrgent) | encodeFlag(e.isUnicast, envelopeIsUnicast) | encodeFlag(e.isMayday, envelopeIsMayday) |
+		encodeFlag(e.starts != nil, envelopeHasSpans)
 	buffer = appendID(buffer.Byte(formatVersion), e.id).Byte(flags)
+	if e.starts != nil {
+		buffer = e.starts.appendTo(buffer, e.id.Sequence)
+	}
 	if e.hasAudience() {
 		buffer = appendPredecessor(append(buffer, e.audience...), e.id, e.predecessor)
 	} else {
@@ -107,8 +125,17 @@ func (e *envelope) appendHeader(buffer wire.Buffer) wire.Buffer {
 // decodeEnvelope parses data. The envelope's byte slices alias data.
 func decodeEnvelope(data []byte) (*envelope, error) {
 	reader := openRecord(data)
+	e := readEnvelope(reader)
+	return e, reader.Err()
+}
+
+// readEnvelope reads the fields after the version byte.
+func readEnvelope(reader *wire.Reader) *envelope {
 	id, flags := readID(reader), reader.Byte()
 	e := &envelope{id: id, urgent: flags&envelopeIsUrgent != 0, isUnicast: flags&envelopeIsUnicast != 0, isMayday: flags&envelopeIsMayday != 0}
+	if flags&envelopeHasSpans != 0 {
+		e.starts = new(readSpanStarts(reader, id.Sequence))
+	}
 	audience := readRanges(reader)
 	if len(audience) > 0 {
 		e.audience, e.predecessor = appendRanges(nil, audience), readPredecessor(reader, e.id)
@@ -125,7 +152,7 @@ func decodeEnvelope(data []byte) (*envelope, error) {
 		e.slots, previous = append(e.slots, s), s.recipient
 	}
 	e.shared = reader.Bytes()
-	return e, reader.Err()
+	return e
 }
 
 // The flags of an encoded Content.

@@ -194,7 +194,7 @@ func TestSenderBackWithLostDiskLosesNoAcknowledgedMessage(t *testing.T) {
 		s.waitForState(s.sendText(0, "new incarnation", 1), Delivered)
 		s.Filter = nil
 		s.waitUntilIdle()
-		require.Equal(t, []string{"delivered", "new incarnation", "in custody"}, s.readBodies(1))
+		require.Equal(t, []string{"delivered", "new incarnation", "in custody (late)"}, s.readBodies(1))
 	})
 }
 
@@ -228,7 +228,7 @@ func TestRecipientBackWithLostDiskNeitherWaitsNorSkips(t *testing.T) {
 		s.Filter = nil
 		s.waitUntilIdle()
 		require.Equal(t, []string{"delayed", "last"}, s.readBodies(1))
-		require.Len(t, s.handhelds[1].ReadInbox(cursor, 10), 2, "a cursor from the lost disk must not hide new entries")
+		require.Equal(t, 2, s.countEntriesAfter(cursor), "a cursor from the lost disk must not hide new entries")
 	})
 }
 
@@ -499,6 +499,7 @@ func TestSenderThatWasAwayLearnsOfAllDeliveriesAtOnce(t *testing.T) {
 func TestRestartedCustodianCopiesNoNewMessageBeforeItsRecoveredPredecessor(t *testing.T) {
 	s := newSwarm(t, 1, 3, 2)
 	s.Isolate(mesh.HandheldID(1))
+	s.waitForRun(0)
 	first := s.sendText(0, "first", 1)
 	s.Filter = func(d harness.Datagram) bool {
 		const typeOffer = 1

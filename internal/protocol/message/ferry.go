@@ -26,7 +26,7 @@ type ferry struct {
 	*dispatcher
 	marks            *markTable
 	copies           map[ID]*ferriedCopy
-	tasks            ordered.Map[mark, *ferriedTask]
+	tasks            ordered.Map[addressedID, *ferriedTask]
 	ordinary, urgent ferryPool
 	topology         Topology
 	byRecipient      map[mesh.NodeID]int // each recipient counts the whole of its messages
@@ -46,6 +46,7 @@ type ferriedCopy struct {
 	sizeBytes, taskCount int
 	custodian            mesh.NodeID
 	expiresAt            time.Duration
+	provenance
 }
 
 // ferriedTask is the payload of a ferriedCopy for one recipient.
@@ -67,7 +68,7 @@ func (f *ferry) handleAnnouncement(custodian mesh.NodeID, summaries []summary) {
 	replies := f.marks.listMarks(summaries)
 	for index, s := range summaries {
 		switch carried := f.copies[s.id]; {
-		case !f.tasks.Has(mark{s.id, s.recipient}) && !f.hasCapacity(s):
+		case !f.tasks.Has(addressedID{s.id, s.recipient}) && !f.hasCapacity(s):
 		case carried != nil:
 			f.addRecipient(carried, custodian, s.recipient, s.isUrgent)
 		case !f.marks.isDelivered(s.id, s.recipient):
@@ -122,14 +123,14 @@ func (f *ferry) handleCopy(custodian mesh.NodeID, reader *wire.Reader) {
 	case f.copies[e.id] != nil:
 		f.addRecipient(f.copies[e.id], custodian, recipient, isUrgent)
 	default:
-		f.addRecipient(&ferriedCopy{envelope: e, ferry: f, sizeBytes: len(data)}, custodian, recipient, isUrgent)
+		f.addRecipient(&ferriedCopy{envelope: e, ferry: f, sizeBytes: len(data), provenance: provenance{createdBy: f.Clock.Now()}}, custodian, recipient, isUrgent)
 	}
 }
 
 // addRecipient makes this drone deliver carried to recipient.
 func (f *ferry) addRecipient(carried *ferriedCopy, custodian, recipient mesh.NodeID, isUrgent bool) {
 	carried.custodian, carried.expiresAt = custodian, f.Clock.Now()+ferriedCopyLifetime
-	key, pool := mark{carried.id, recipient}, f.getPool(isUrgent)
+	key, pool := addressedID{carried.id, recipient}, f.getPool(isUrgent)
 	if f.tasks.Has(key) || f.marks.isDelivered(carried.id, recipient) || pool.totalBytes+carried.sizeBytes > maxFerriedBytes || !slices.Contains(carried.listRecipients(), recipient) {
 		return
 	}
@@ -160,12 +161,15 @@ func (t *ferriedTask) getPredecessor() ID {
 	return t.copy.ferry.marks.findPredecessor(t.copy.envelope, t.recipient)
 }
 
+// getOffer is stale, because the custodians go on delivering.
+func (t *ferriedTask) getOffer() offer { return t.copy.buildOffer(t.copy.ferry.Clock, true) }
+
 // finish drops the copy with its last task.
 func (t *ferriedTask) finish(bool) {
 	f := t.copy.ferry
 	t.cancel()
 	t.chargeFerry(-1)
-	f.tasks.Delete(mark{t.id, t.recipient})
+	f.tasks.Delete(addressedID{t.id, t.recipient})
 	if t.copy.taskCount == 0 {
 		delete(f.copies, t.id)
 		t.copy.pool.chargeBytes(t.id.Sender, -t.copy.sizeBytes)

@@ -1,6 +1,7 @@
 package message
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -37,6 +38,8 @@ type heldMessage struct {
 	isSenderWaiting   bool // the sender submitted the message here and has not been acknowledged
 	isReleaseDeferred bool // for the sake of that acknowledgement
 	reportTimer       timer.Timer
+	provenance
+	firstPartner mesh.NodeID // that confirmed the copy, or 0
 }
 
 // heldTask is the payload of a heldMessage for its recipient at index.
@@ -50,6 +53,9 @@ func (c *Custodian) holdMessage(added *custody.Copy, e *envelope) {
 	recipients := e.listRecipients()
 	h := &heldMessage{envelope: e, custodian: c, copy: added, delivered: wire.NewBitmap(len(recipients))}
 	c.held[e.id], h.reportTimer.Fire = h, h.reportProgress
+	if h.provenance = (provenance{createdBy: c.Clock.Now()}); added.IsRecovered() {
+		h.provenance, h.firstPartner = c.getRecoveredProvenance(), added.GetPartner()
+	}
 	firstDueAt := c.Clock.Now() + h.getDelay()
 	for index, recipient := range recipients {
 		t, dueAt := &heldTask{e.newTask(recipient), h, index}, firstDueAt
@@ -61,7 +67,6 @@ func (c *Custodian) holdMessage(added *custody.Copy, e *envelope) {
 		h.tasks = append(h.tasks, t)
 	}
 	h.countDeliveries(len(recipients))
-	c.markPoll.scheduleRound()
 	h.recordDeliveries(func(index int) bool { return c.marks.isDelivered(e.id, recipients[index]) })
 }
 
@@ -95,6 +100,12 @@ func (t *heldTask) getPredecessor() ID {
 	return t.message.custodian.marks.findPredecessor(t.message.envelope, t.recipient)
 }
 
+// getOffer counts a former partner as a holder that may have delivered the message.
+func (t *heldTask) getOffer() offer {
+	h := t.message
+	return h.buildOffer(h.custodian.Clock, !h.copy.IsConfirmed() || h.copy.GetPartner() != h.firstPartner)
+}
+
 func (t *heldTask) finish(isDelivered bool) {
 	h, c := t.message, t.message.custodian
 	t.cancel()
@@ -102,7 +113,7 @@ func (t *heldTask) finish(isDelivered bool) {
 	h.countDeliveries(-1)
 	h.hasDeliveries, h.hasRevocations = h.hasDeliveries || isDelivered, h.hasRevocations || !isDelivered
 	if isDelivered {
-		c.marks.raiseMark(t.id, t.recipient)
+		c.marks.raiseMark(streamID{t.id.Sender, t.recipient}, h.getSpan(t.recipient))
 		h.delivered.Add(t.index)
 	}
 	c.scheduleReport(&h.reportTimer, len(h.tasks))
@@ -127,7 +138,7 @@ func (h *heldMessage) recordDeliveries(isDelivered func(index int) bool) {
 
 // handleConfirmed fits the tasks to this drone's role in the new pair, and brings the partner up to date.
 func (h *heldMessage) handleConfirmed(confirmed *custody.Copy) {
-	h.copy = confirmed
+	h.copy, h.firstPartner = confirmed, cmp.Or(h.firstPartner, confirmed.GetPartner())
 	for _, t := range h.tasks {
 		if confirmed.IsPrimary() {
 			t.takeResponsibility(h.getDelay())

@@ -11,21 +11,18 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/ordered"
 	"github.com/vuhara/swarmnet/internal/base/timer"
-	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/store"
 )
 
 const (
 	deliveryPrefix = "m/d/" // archived, by cursor
-	streamPrefix   = "m/c/"
-	// recentDeliveryCount deliveries are read at start, to repair the stream cursors that were damaged.
+	// recentDeliveryCount deliveries are read at start, to repair the stream records that were damaged.
 	recentDeliveryCount = 256
 )
 
-// inbox is the durable log of delivered messages, with the cursor of every incoming stream. Only the
-// stream cursors are in memory.
+// inbox is the durable log of delivered messages, with its inboxOrder. The entries are not in memory.
 //
-// A message and its stream cursor are written atomically, and one batch is in flight at a time, so a
+// An entry and its change to the order are written atomically, and one batch is in flight at a time, so a
 // refused write can never leave a later message on disk without an earlier one.
 type inbox struct {
 	*port
@@ -33,14 +30,12 @@ type inbox struct {
 	tuning    Tuning
 	observers []func(Delivery)
 
-	durable  map[mesh.Peer]uint64 // highest synced sequence number of each stream
-	accepted map[mesh.Peer]uint64 // higher sequence numbers in writing and queued
-
+	inboxOrder
 	repeatIDs ordered.Map[repeatKey, ID] // of the latest repeats
 
 	retention
 	optionalReaders
-	run            cursorRun
+	cursorRuns
 	lastCursor     uint64 // of the newest synced entry
 	nextCursor     uint64
 	appendedCursor uint64 // of the newest entry, synced or not
@@ -51,20 +46,22 @@ type inbox struct {
 
 type inboxBatch struct {
 	operations    []store.Operation
-	acceptedIDs   []ID // of deliveries, and of the repeats that were dropped as duplicates
 	deliveries    []Delivery
 	added         usage
 	callbacks     []func()
 	isUrgent      bool
 	maydayRetries []func() // one for each mayday among deliveries
+
+	// The state of inboxOrder before this batch.
+	savedStreams   ordered.Map[mesh.Peer, streamState]
+	savedPositions ordered.Map[Phone, listPosition]
+	toggledEarly   []*earlyEntry
 }
 
 func loadInbox(p *port, disk store.Store, tuning Tuning) (*inbox, error) {
-	b := &inbox{port: p, store: disk, tuning: tuning, durable: map[mesh.Peer]uint64{}, accepted: map[mesh.Peer]uint64{}}
+	b := &inbox{port: p, store: disk, tuning: tuning}
 	b.flushTimer.Fire = b.flushWrites
-	for record := range readResident(disk, streamPrefix) {
-		b.raiseDurable(readID(openRecord(record.Value)))
-	}
+	b.loadOrder()
 	b.loadRetention()
 	b.loadAllowances()
 	b.loadOptionalReaders()
@@ -75,7 +72,7 @@ func loadInbox(p *port, disk store.Store, tuning Tuning) (*inbox, error) {
 		}
 		entry, _ := decodeDelivery(record) // a lost entry still has its cursor
 		b.lastCursor, entryCount = max(b.lastCursor, entry.Cursor), entryCount+1
-		b.raiseDurable(entry.ID)
+		b.repairStream(&entry)
 		b.recordRepeat(&entry)
 		if !hasTotals {
 			b.retained = b.retained.add(1, len(entry.Body))
@@ -84,7 +81,6 @@ func loadInbox(p *port, disk store.Store, tuning Tuning) (*inbox, error) {
 		}
 	}
 	b.lastCursor = max(b.lastCursor, b.evictedCursor)
-	b.appendedCursor = b.lastCursor
 	b.startRun()
 	if disk.HasLostWrites() {
 		b.appendLostEntry()
@@ -95,17 +91,18 @@ func loadInbox(p *port, disk store.Store, tuning Tuning) (*inbox, error) {
 // appendLostEntry adds an entry without content. It tells every reader, also in later runs, that the log
 // may have lost the newest entries, which no later entry names.
 func (b *inbox) appendLostEntry() {
+	operations := b.encodeRun()
 	b.lastCursor, b.appendedCursor, b.retained = b.nextCursor, b.nextCursor, b.retained.add(1, 0)
 	b.nextCursor++
 	entry := store.Operation{Key: formatKey(deliveryPrefix, b.lastCursor), Value: beginRecord(), Archive: true, UseReserve: true, SyncNow: true}
-	b.store.Write(nil, entry, encodeTotals(b.retained, b.lastCursor))
+	b.store.Write(nil, append(operations, entry, encodeTotals(b.retained, b.lastCursor))...)
 }
 
 func encodeDelivery(delivery Delivery, isUrgent bool) store.Operation {
 	record := slices.Grow(beginRecord(), len(delivery.Body)+summaryBytes).Uint(delivery.Cursor).Int(delivery.ReceivedAt.UnixMilli())
 	record = appendContent(appendID(record, delivery.ID), delivery.Content, delivery.SentAt).Uint(delivery.Cursor - delivery.previousCursor)
-	if delivery.run.startBound > 0 {
-		record = record.Uint(delivery.run.startBound).Uint(delivery.run.recoveredCursor)
+	if delivery.Flag != "" || delivery.WasEarly {
+		record = record.Uint(0).Text(string(delivery.Flag)).Bool(delivery.WasEarly)
 	}
 	return store.Operation{Key: formatKey(deliveryPrefix, delivery.Cursor), Value: record, Archive: true, IsUrgent: isUrgent, IsIncoming: true}
 }
@@ -118,20 +115,13 @@ func decodeDelivery(record store.Record) (Delivery, error) {
 	if reader.More() {
 		delivery.previousCursor = delivery.Cursor - reader.Uint()
 	}
-	if reader.More() {
-		delivery.run = slowRun{reader.Uint(), reader.Uint()}
+	if reader.More() && reader.Uint() == 0 { // format 4 has a positive number here, about its clock
+		delivery.Flag, delivery.WasEarly = Flag(reader.Text()), reader.Bool()
 	}
 	if reader.Err() != nil {
 		return Delivery{Cursor: parseKeyNumber(record.Key)}, store.ErrCorrupt
 	}
 	return delivery, nil
-}
-
-func (b *inbox) raiseDurable(id ID) { b.durable[id.Sender] = max(b.durable[id.Sender], id.Sequence) }
-
-// contains reports whether id is at or below its stream's cursor, synced or not. The zero ID always is.
-func (b *inbox) contains(id ID) bool {
-	return id.Sequence == 0 || max(b.durable[id.Sender], b.accepted[id.Sender]) >= id.Sequence
 }
 
 func (b *inbox) getQueuedBatch() *inboxBatch {
@@ -142,14 +132,12 @@ func (b *inbox) getQueuedBatch() *inboxBatch {
 	return b.queued
 }
 
-// appendDelivery adds a message whose predecessor the inbox contains. With isUrgent it may use the store's urgent reserve.
+// appendDelivery adds an entry. With isUrgent it may use the store's urgent reserve.
 // retryMayday is nil unless the message is a mayday. It is called if the write fails, and other messages may be the cause.
 func (b *inbox) appendDelivery(delivery Delivery, isUrgent bool, retryMayday func()) {
 	delivery.Cursor, delivery.ReceivedAt = b.nextCursor, time.UnixMilli(b.Clock.WallTime().UnixMilli())
 	delivery.previousCursor, b.appendedCursor = b.appendedCursor, delivery.Cursor
-	delivery.run = b.compareClocks(delivery)
 	b.nextCursor++
-	b.advanceStream(delivery.ID)
 	b.recordRepeat(&delivery)
 	batch, entry := b.getQueuedBatch(), encodeDelivery(delivery, isUrgent)
 	entry.LeavesMaydayReserve = retryMayday == nil
@@ -160,23 +148,13 @@ func (b *inbox) appendDelivery(delivery Delivery, isUrgent bool, retryMayday fun
 	batch.added, batch.isUrgent = batch.added.add(1, len(delivery.Body)), batch.isUrgent || isUrgent
 }
 
-// advanceStream moves the cursor of the stream of id to it, in the next write.
-func (b *inbox) advanceStream(id ID) {
-	b.accepted[id.Sender] = id.Sequence
-	batch := b.getQueuedBatch()
-	streamCursor := store.Operation{Key: string(wire.Buffer(streamPrefix).Peer(id.Sender)), Value: appendID(beginRecord(), id)}
-	batch.acceptedIDs, batch.operations = append(batch.acceptedIDs, id), append(batch.operations, streamCursor)
-}
-
-// callWhenDurable calls callback once id, which the inbox must contain, is synced. If the write is
-// refused, callback is never called.
-func (b *inbox) callWhenDurable(id ID, callback func()) {
-	if b.durable[id.Sender] >= id.Sequence {
+// callWhenDurable calls callback once all that the inbox has taken is synced. If a write is refused first, callback is never called.
+func (b *inbox) callWhenDurable(callback func()) {
+	if batch := cmp.Or(b.queued, b.writing); batch != nil {
+		batch.callbacks = append(batch.callbacks, callback)
+	} else {
 		callback()
-		return
 	}
-	batch := cmp.Or(b.queued, b.writing)
-	batch.callbacks = append(batch.callbacks, callback)
 }
 
 func (b *inbox) flushWrites() {
@@ -184,10 +162,12 @@ func (b *inbox) flushWrites() {
 		b.writing, b.queued = b.queued, nil
 		totals := encodeTotals(b.retained.add(b.writing.added.messageCount, b.writing.added.sizeBytes), b.appendedCursor)
 		totals.SyncNow = b.writing.isUrgent && len(b.writing.deliveries) == 1
-		if len(b.writing.deliveries) == 0 { // only stream cursors, for which a later repeat may wait
+		if len(b.writing.deliveries) == 0 { // only the order, for which a later repeat may wait
 			totals.IsUrgent, totals.IsIncoming = true, true
+		} else {
+			b.writing.operations = append(b.writing.operations, b.encodeRun()...)
 		}
-		b.store.Write(b.handleWritten, append(b.writing.operations, totals)...)
+		b.store.Write(b.handleWritten, append(append(b.writing.operations, b.encodeOrder(b.writing)...), totals)...)
 	}
 }
 
@@ -200,12 +180,6 @@ func (b *inbox) handleWritten(err error) {
 	}
 	b.retained = b.retained.add(batch.added.messageCount, batch.added.sizeBytes)
 	b.flushWrites()
-	for _, id := range batch.acceptedIDs {
-		b.raiseDurable(id)
-		if b.accepted[id.Sender] == id.Sequence {
-			delete(b.accepted, id.Sender)
-		}
-	}
 	for _, delivery := range batch.deliveries {
 		b.Counters["message_delivered"]++
 		b.lastCursor = delivery.Cursor
@@ -229,8 +203,9 @@ func (b *inbox) handleRefused(refused *inboxBatch) {
 	if b.queued != nil {
 		retries = append(retries, b.queued.maydayRetries...)
 	}
+	b.restoreOrder(b.queued)
+	b.restoreOrder(refused)
 	b.queued, b.appendedCursor = nil, b.lastCursor
-	clear(b.accepted)
 	for _, retryMayday := range retries {
 		retryMayday()
 	}

@@ -15,6 +15,8 @@ type link struct {
 	message        *outgoing
 	index          int
 	previous, next *link
+	// firstRequestAt and lastRequestAt span the recipient's requests for a message without content.
+	firstRequestAt, lastRequestAt time.Duration
 }
 
 // addLink appends m to the stream of its recipient at index. The sender delivers an ordinary message to another
@@ -25,10 +27,7 @@ func (s *sender) addLink(m *outgoing, index int) {
 	if l.previous != nil {
 		l.previous.next = l
 	}
-	if m.state == Stored {
-		s.outbox.storedTails[l.getStreamKey()] = m.id
-	}
-	// The dispatcher would escalate only the messages of this incarnation.
+	// The dispatcher would escalate only the messages of this ID.Sender.
 	for earlier := l.previous; m.Urgent && earlier != nil && !earlier.isUrgent; earlier = earlier.previous {
 		earlier.escalatePriority()
 	}
@@ -56,10 +55,6 @@ func (s *sender) resumeBackups(m *outgoing) {
 func (l *link) getStreamKey() streamKey { return streamKey{l.message.lane, l.recipient} }
 
 func (l *link) getPredecessor() ID {
-	if l.message.hasUnknownRecipients && !l.isKnownFirst() {
-		// Any lower sequence number may be a lost predecessor. The drones' announcements replace this one.
-		return ID{l.id.Sender, l.id.Sequence - 1}
-	}
 	if l.previous == nil {
 		return ID{}
 	}
@@ -68,40 +63,92 @@ func (l *link) getPredecessor() ID {
 
 func (l *link) getEnvelope() *envelope { return l.sender.getEnvelope(l.message) }
 
-// finish applies a receipt, which covers everything before l in its stream. A revocation ends the whole stream.
+// getOffer is stale once a drone may have the message.
+func (l *link) getOffer() offer {
+	m, s := l.message, l.sender
+	if m.run.Nonce != s.Run.Nonce {
+		return s.getRecoveredProvenance().buildOffer(s.Clock, true)
+	}
+	return provenance{m.queuedAt, true}.buildOffer(s.Clock, m.custodian != 0)
+}
+
+// finish applies the receipt of l. A revocation ends the whole stream.
 func (l *link) finish(isDelivered bool) {
-	s, end := l.sender, l.next
-	if !isDelivered {
+	if s := l.sender; isDelivered {
+		s.removeLink(l)
+	} else {
 		s.abandonStream(s.tails[l.getStreamKey()])
-		return
-	}
-	for l.previous != nil {
-		l = l.previous
-	}
-	for ; l != end; l = l.next {
-		s.removeHead(l)
 	}
 }
 
-// removeHead removes the first link of a stream.
-func (s *sender) removeHead(head *link) {
-	m, next := head.message, head.next
-	s.outbox.recordDelivery(m, head.index)
-	head.cancel()
-	if s.outbox.storedTails[head.getStreamKey()] == m.id {
-		delete(s.outbox.storedTails, head.getStreamKey())
+// removeLink takes l out of its stream.
+func (s *sender) removeLink(l *link) {
+	m, key := l.message, l.getStreamKey()
+	s.outbox.recordDelivery(m, l.index)
+	l.cancel()
+	m.links = deleteElement(m.links, 0, l)
+	if l.previous != nil {
+		l.previous.next = l.next
 	}
-	m.links = deleteElement(m.links, 0, head)
-	if next == nil {
-		delete(s.tails, head.getStreamKey())
-		s.resumeBacklog(head.getStreamKey())
-	} else {
-		next.previous, next.message.envelope = nil, nil
+	switch next := l.next; {
+	case next != nil:
+		next.previous, next.message.envelope = l.previous, nil
 		if m.state == Queued || next.message.submissionState == submissionBlocked {
 			s.advanceSubmission(next.message)
 		}
+	case l.previous != nil:
+		s.tails[key] = l.previous
+	default:
+		delete(s.tails, key)
+		s.resumeBacklog(key)
 	}
 	s.scheduleReport(&m.progressTimer, len(m.links))
+}
+
+// handleVerdicts takes the replies of a recipient that neither are receipts nor can be served.
+func (s *sender) handleVerdicts(recipient mesh.NodeID, replies []summary) {
+	for _, reply := range replies {
+		if reply.verdict != verdictRequested && reply.verdict != verdictWithheld {
+			continue
+		}
+		l, isLink := s.findPayload(recipient, reply.id).(*link)
+		switch {
+		case !isLink:
+		case reply.verdict == verdictWithheld:
+			for ; l != nil; l = l.next {
+				l.message.detail = "two devices run the key of " + recipient.String() + ", so neither confirms messages until one is switched off"
+			}
+		case l.message.isContentLost:
+			s.handleLostContentRequest(l)
+		}
+	}
+}
+
+// findPayload returns nil if there is no such task.
+func (s *sender) findPayload(recipient mesh.NodeID, id ID) payload {
+	if t := s.dispatcher.findTask(recipient, id); t != nil {
+		return t.payload
+	}
+	return nil
+}
+
+// handleLostContentRequest abandons l once its recipient has asked for blockedTimeout, which it does only while no drone in its reach
+// has the message. That deletes no copy, so the message may still arrive, with FlagLate.
+func (s *sender) handleLostContentRequest(l *link) {
+	m, now := l.message, s.Clock.Now()
+	if l.lastRequestAt == 0 || now-l.lastRequestAt > arrivalTimeout {
+		l.firstRequestAt = now
+	}
+	if l.lastRequestAt = now; now-l.firstRequestAt < blockedTimeout {
+		return
+	}
+	if notice, isNeeded := s.buildLossNotice(s.outbox.getStatus(m), l.recipient); isNeeded && !m.isRepeat() {
+		s.sendNotice(notice)
+	}
+	s.Counters["message_abandoned"]++
+	s.outbox.beginChange(m)
+	m.abandoned = slices.Sorted(slices.Values(append(m.abandoned, l.recipient)))
+	s.removeLink(l)
 }
 
 // listPredecessors returns the messages that directly precede m in a stream and are still Queued.

@@ -14,24 +14,30 @@ const markQueryDelay, slowMarkQueryDelay = time.Second, 20 * time.Second
 // maxFloodedQueries summaries of different streams fit into the 8 KiB of a flood.
 const maxFloodedQueries = 384
 
-// listMarks returns a receipt with the mark of the stream of each of summaries, if that mark is at least its ID.
+// listMarks returns, as receipts, the marks of the streams of summaries that do not end before them.
 func (t *markTable) listMarks(summaries []summary) (receipts []summary) {
-	for _, s := range summaries {
-		receipt := summary{recipient: s.recipient, id: t.getMark(s.id.Sender, s.recipient), verdict: verdictDelivered}
-		if receipt.id.Sequence >= s.id.Sequence && (len(receipts) == 0 || receipts[len(receipts)-1] != receipt) {
-			receipts = append(receipts, receipt)
+	for index, s := range summaries {
+		if index > 0 && s.hasSameStream(&summaries[index-1]) && s.id.Sequence >= summaries[index-1].id.Sequence {
+			continue
+		}
+		for delivered := range t.selectSpans(s.getStream()) {
+			if delivered.last >= s.id.Sequence {
+				receipts = append(receipts, buildReceipt(s.getStream(), delivered))
+			}
 		}
 	}
 	return receipts
 }
 
-func (c *Custodian) handleMarkQuery(origin mesh.NodeID, queries []summary) {
+func (c *Custodian) handleMarkQuery(peer mesh.Peer, queries []summary) {
+	origin := peer.ID
 	if len(queries) > 0 && queries[0].recipient == origin {
 		c.dispatcher.recordAnswer(origin)
+		c.showWitnessedRun(peer)
 	}
 	replies := c.marks.listMarks(queries)
 	for _, query := range queries {
-		if (origin.IsDrone() || origin == query.id.Sender.ID) && c.held[query.id] != nil && c.dispatcher.findTask(query.recipient, query.id) != nil {
+		if origin == query.id.Sender.ID && c.held[query.id] != nil && c.dispatcher.findTask(query.recipient, query.id) != nil {
 			replies = append(replies, query.buildReply(verdictHeld))
 		}
 	}
@@ -53,7 +59,7 @@ func (h *heldMessage) sendMarksToPartner() {
 // handleBlocked prepares a query for the predecessor that a recipient lacks. That is normally on its way from
 // another drone. If a mark shows that it was delivered, the recipient has lost its disk.
 func (c *Custodian) handleBlocked(reply summary) {
-	c.blocked.Set(mark{reply.id, reply.recipient}, struct{}{})
+	c.blocked.Set(addressedID{reply.id, reply.recipient}, struct{}{})
 	c.blocked.Trim(maxSummaryCount, nil)
 	if reply.verdict == verdictBlockedAfterRestart {
 		c.timers.ScheduleWithin(&c.queryTimer, markQueryDelay)
@@ -87,7 +93,7 @@ func (p *port) floodSummaries(kind byte, summaries []summary) (isSent bool) {
 	isSent = p.network.FloodDrones(mesh.ProtocolMessage, mesh.ClassMessage, appendSummaries(p.beginDatagram(kind), summaries))
 	p.floodReservedUntil = p.Clock.Now()
 	if !isSent && p.hasCoverage() {
-		p.floodReservedUntil += max(lostContentRoundInterval, checkInterval, 2*p.path.timeout) + minProbeInterval
+		p.floodReservedUntil += max(checkInterval, 2*p.path.timeout) + minProbeInterval
 	}
 	return isSent
 }

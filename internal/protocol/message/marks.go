@@ -12,37 +12,36 @@ import (
 
 const (
 	// markPagePrefix precedes the page number. The value holds its marks, newest first.
-	markPagePrefix = "m/u/"
+	markPagePrefix = "m/U/"
 	// A stream's hash selects one of markPageCount pages. Beyond maxMarkCount, the least recently raised mark of all is dropped.
 	markPageCount, maxMarkCount = 1 << 13, 1 << 17
 	// maxMarksPerPage is four times the mean of a full table, which only streams that are chosen to collide reach.
 	maxMarksPerPage = 64
+	// maxMarksPerStream bounds the spans of a stream of which this drone has seen only some receipts.
+	maxMarksPerStream = 4
 )
 
-// mark is the latest message of a stream for which its recipient has given a receipt.
-type mark struct {
+// addressedID is one message to one recipient.
+type addressedID struct {
 	ID
 	recipient mesh.NodeID
 }
 
-// numberedMark is an entry of a page. Its number ascends with the time at which it was raised.
+// numberedMark is an entry of a page: a receipt, and a number that ascends with the time at which it was raised.
 type numberedMark struct {
-	mark
-	number uint64
-}
-
-func (m mark) hasSameStream(other mark) bool {
-	return m.Sender == other.Sender && m.recipient == other.recipient
+	stream    streamID
+	delivered span
+	number    uint64
 }
 
 // getPageNumber must not change between releases.
-func (m mark) getPageNumber() uint64 {
+func (s streamID) getPageNumber() uint64 {
 	const goldenRatio = 0x9e3779b97f4a7c15
-	return (uint64(m.Sender.Incarnation) + uint64(m.recipient)) * goldenRatio >> 32 % markPageCount
+	return (uint64(s.sender.Incarnation) + uint64(s.recipient)) * goldenRatio >> 32 % markPageCount
 }
 
-// markTable holds a drone's marks. They outlive the released copies, so that a recipient that lost its disk
-// learns which predecessors not to wait for.
+// markTable holds a drone's marks, which are the receipts that it has seen. They outlive the released copies, so that a holder
+// that missed a receipt still gets it, and a recipient that lost its disk learns which predecessors not to wait for.
 //
 // Marks are most of a drone's long-lived state. They are kept in encoded pages, because a map entry and a store record
 // per mark take over ten times the memory. See journal/state-growth.md.
@@ -75,7 +74,7 @@ func loadMarks(disk store.Store) *markTable {
 func decodeMarks(page []byte) iter.Seq[numberedMark] {
 	return func(yield func(numberedMark) bool) {
 		for reader := wire.NewReader(page); reader.More(); {
-			if m := (numberedMark{mark{ID{reader.Peer(), reader.Uint()}, reader.Node()}, reader.Uint()}); reader.Err() != nil || !yield(m) {
+			if m := (numberedMark{streamID{reader.Peer(), reader.Node()}, span{reader.Uint(), reader.Uint()}, reader.Uint()}); reader.Err() != nil || !yield(m) {
 				return
 			}
 		}
@@ -87,7 +86,7 @@ func (t *markTable) setPage(number uint64, marks []numberedMark) {
 	encoded := make(wire.Buffer, 0, 512)
 	oldest := uint64(math.MaxUint64)
 	for _, m := range marks {
-		encoded = appendID(encoded, m.ID).Node(m.recipient).Uint(m.number)
+		encoded = encoded.Peer(m.stream.sender).Node(m.stream.recipient).Uint(m.delivered.after).Uint(m.delivered.last).Uint(m.number)
 		oldest, t.nextNumber = m.number, max(t.nextNumber, m.number+1)
 	}
 	for index := markPageCount + number; index > 0; index /= 2 {
@@ -115,45 +114,45 @@ func (t *markTable) setPageDirty(number uint64) {
 	}
 }
 
-// getMark returns the mark of the stream from sender to recipient. Its sequence number is 0 if there is none.
-func (t *markTable) getMark(sender mesh.Peer, recipient mesh.NodeID) ID {
-	target := mark{ID{Sender: sender}, recipient}
-	for m := range decodeMarks(t.pages[target.getPageNumber()]) {
-		if m.hasSameStream(target) {
-			return m.ID
+// selectSpans yields the marks of stream.
+func (t *markTable) selectSpans(stream streamID) iter.Seq[span] {
+	return func(yield func(span) bool) {
+		for m := range decodeMarks(t.pages[stream.getPageNumber()]) {
+			if m.stream == stream && !yield(m.delivered) {
+				return
+			}
 		}
 	}
-	return target.ID
 }
 
-// isDelivered is true for the zero ID.
+// isDelivered reports whether a mark names id. It is true for the zero ID.
 func (t *markTable) isDelivered(id ID, recipient mesh.NodeID) bool {
-	return t.getMark(id.Sender, recipient).Sequence >= id.Sequence
-}
-
-// raiseMark records a receipt in memory. The caller calls writeDirtyPages before it deletes the copy.
-func (t *markTable) raiseMark(id ID, recipient mesh.NodeID) {
-	if !t.isDelivered(id, recipient) {
-		t.insertMark(mark{id, recipient})
+	if id.Sequence == 0 {
+		return true
 	}
-}
-
-// renewMark keeps the mark of the stream of needed from being dropped by newer ones.
-func (t *markTable) renewMark(needed mark) {
-	for m := range decodeMarks(t.pages[needed.getPageNumber()]) {
-		if m.hasSameStream(needed) && t.nextNumber-m.number > maxMarkCount/2 {
-			t.insertMark(m.mark)
+	for delivered := range t.selectSpans(streamID{id.Sender, recipient}) {
+		if delivered.contains(id.Sequence) {
+			return true
 		}
 	}
+	return false
 }
 
-// insertMark makes newest the most recently raised mark.
-func (t *markTable) insertMark(newest mark) {
-	number := newest.getPageNumber()
-	marks := append(make([]numberedMark, 0, maxMarksPerPage), numberedMark{newest, t.nextNumber})
+// raiseMark records a receipt in memory, as the newest mark. The caller calls writeDirtyPages before it deletes the copy.
+func (t *markTable) raiseMark(stream streamID, delivered span) {
+	number, streamCount := stream.getPageNumber(), 1
+	marks := append(make([]numberedMark, 0, maxMarksPerPage), numberedMark{stream, delivered, t.nextNumber})
 	for m := range decodeMarks(t.pages[number]) {
-		if !m.hasSameStream(newest) && len(marks) < maxMarksPerPage {
+		switch {
+		case m.stream == stream && m.delivered.unite(delivered) == m.delivered:
+			return
+		case m.stream == stream && m.delivered.touches(delivered):
+			marks[0].delivered = marks[0].delivered.unite(m.delivered)
+		case len(marks) == maxMarksPerPage:
+		case m.stream != stream:
 			marks = append(marks, m)
+		case streamCount < maxMarksPerStream:
+			marks, streamCount = append(marks, m), streamCount+1
 		}
 	}
 	t.setPage(number, marks)

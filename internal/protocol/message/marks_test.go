@@ -16,19 +16,25 @@ import (
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
 )
 
-// buildReceipt returns the arguments of markTable.raise for a stream that streamNumber identifies.
-func buildReceipt(streamNumber int, sequence uint64) (ID, mesh.NodeID) {
+// buildAddressedID returns a message of a stream that streamNumber identifies.
+func buildAddressedID(streamNumber int, sequence uint64) (ID, mesh.NodeID) {
 	senderIndex := streamNumber / 300
 	sender := mesh.Peer{ID: mesh.HandheldID(senderIndex / 2), Incarnation: mesh.Incarnation(uint64(senderIndex+1) * 0x9e3779b97f4a7c15)}
 	return ID{sender, sequence}, mesh.HandheldID(streamNumber % 300)
+}
+
+// buildMark returns the arguments of markTable.raiseMark that name a whole stream up to sequence.
+func buildMark(streamNumber int, sequence uint64) (streamID, span) {
+	id, recipient := buildAddressedID(streamNumber, sequence)
+	return streamID{id.Sender, recipient}, span{0, sequence}
 }
 
 // keptMarkCount is the size of the mark table of earlier releases, and half of the present one.
 const keptMarkCount = 1 << 16
 
 func getPageNumber(streamNumber int) uint64 {
-	id, recipient := buildReceipt(streamNumber, 1)
-	return mark{id, recipient}.getPageNumber()
+	id, recipient := buildAddressedID(streamNumber, 1)
+	return streamID{id.Sender, recipient}.getPageNumber()
 }
 
 // markFixture is a markTable on the virtual disk of one drone.
@@ -58,7 +64,7 @@ func (f *markFixture) countRecords(prefix string) (recordCount int) {
 
 func (f *markFixture) requireSequence(t *testing.T, streamNumber int, expected uint64) {
 	t.Helper()
-	if !f.isDelivered(buildReceipt(streamNumber, expected)) || f.isDelivered(buildReceipt(streamNumber, expected+1)) {
+	if !f.isDelivered(buildAddressedID(streamNumber, expected)) || f.isDelivered(buildAddressedID(streamNumber, expected+1)) {
 		t.Fatalf("the mark of stream %d is not the expected %d", streamNumber, expected)
 	}
 }
@@ -70,7 +76,7 @@ func TestMostRecentMarksAreKeptAcrossRestarts(t *testing.T) {
 	for range 4 {
 		for range keptMarkCount {
 			streamNumber, sequence := random.IntN(streamCount), 1+random.Uint64N(1000)
-			f.raiseMark(buildReceipt(streamNumber, sequence))
+			f.raiseMark(buildMark(streamNumber, sequence))
 			if sequence > recent.Get(streamNumber) {
 				recent.Delete(streamNumber)
 				recent.Set(streamNumber, sequence)
@@ -91,7 +97,7 @@ func TestFullMarkTableTakesLessThan3MiB(t *testing.T) {
 	initialBytes := measureHeapBytes()
 	f.markTable = loadMarks(f.node.Store)
 	for streamNumber := range 4 * maxMarkCount {
-		f.raiseMark(buildReceipt(streamNumber, 1))
+		f.raiseMark(buildMark(streamNumber, 1))
 	}
 	require.Less(t, measureHeapBytes()-initialBytes, 3<<20)
 	runtime.KeepAlive(f)
@@ -101,7 +107,7 @@ func TestSingleMarkRecordsAreConvertedToPages(t *testing.T) {
 	const streamCount = 3*legacyMarkSetSize + 1
 	f := newMarkFixture()
 	for streamNumber := range streamCount {
-		id, recipient := buildReceipt(streamNumber, uint64(streamNumber+1))
+		id, recipient := buildAddressedID(streamNumber, uint64(streamNumber+1))
 		f.node.Store.Write(nil, store.Operation{Key: string(wire.Buffer("m/k/").Peer(id.Sender).Node(recipient)), Value: wire.Buffer{1}.Uint(id.Sequence)})
 	}
 	for range 2 {
@@ -117,7 +123,7 @@ func TestLostMarkPageCostsOnlyItsMarks(t *testing.T) {
 	const streamCount = 3 * markPageCount
 	f := newMarkFixture()
 	for streamNumber := range streamCount {
-		f.raiseMark(buildReceipt(streamNumber, 1))
+		f.raiseMark(buildMark(streamNumber, 1))
 	}
 	f.writeDirtyPages()
 	f.node.Store.Write(nil, store.Operation{Key: formatKey(markPagePrefix, getPageNumber(1)), Delete: true})
@@ -135,23 +141,26 @@ func TestLostMarkPageCostsOnlyItsMarks(t *testing.T) {
 func BenchmarkRaiseInFullMarkTable(b *testing.B) {
 	f, streamNumber := newMarkFixture(), 0
 	for ; streamNumber < maxMarkCount; streamNumber++ {
-		f.raiseMark(buildReceipt(streamNumber, 1))
+		f.raiseMark(buildMark(streamNumber, 1))
 	}
 	for ; b.Loop(); streamNumber++ {
-		f.raiseMark(buildReceipt(streamNumber, 1))
+		f.raiseMark(buildMark(streamNumber, 1))
 	}
 }
 
 func TestPagesOfEarlierReleasesAreConverted(t *testing.T) {
-	for prefix, streamCount := range map[string]int{legacyMarkPagePrefix: 64, legacyMarkSlotPrefix: 8, legacyMarkSetPrefix: 16} {
+	for prefix, streamCount := range map[string]int{legacyMarkPagePrefix: 64, legacyMarkSlotPrefix: 8, legacyMarkSetPrefix: 16, legacyMarkListPrefix: 16} {
 		f := newMarkFixture()
 		for pageNumber, sequence := range []uint64{4, 5, 3} { // a lost write could leave a stream in several pages
 			page := beginRecord()
 			for streamNumber := range streamCount {
-				id, recipient := buildReceipt(streamNumber, sequence)
-				if prefix == legacyMarkSetPrefix {
+				id, recipient := buildAddressedID(streamNumber, sequence)
+				switch prefix {
+				case legacyMarkSetPrefix:
 					page = appendID(page, id).Node(recipient)
-				} else {
+				case legacyMarkListPrefix:
+					page = appendID(page, id).Node(recipient).Size(streamNumber)
+				default:
 					page = page.Peer(id.Sender).Node(recipient).Uint(id.Sequence).Size(streamNumber)
 				}
 			}

@@ -19,6 +19,7 @@ const (
 	legacyMarkPagePrefix = "m/h/" // pages of 64 marks, each with a number that ascends with its time
 	legacyMarkSlotPrefix = "m/g/" // the same with 8
 	legacyMarkSetPrefix  = "m/t/" // pages of legacyMarkSetSize marks without numbers, newest first
+	legacyMarkListPrefix = "m/u/" // pages of format 4
 	legacyMarkSetSize    = 16
 )
 
@@ -98,29 +99,35 @@ func (b *outbox) listUnnamedRevoked(m *outgoing) (revoked []mesh.NodeID) {
 	return revoked
 }
 
-// migrateMarks replaces the mark records of earlier releases with pages, in one atomic write.
+// migrateMarks replaces the mark records of earlier releases with pages, in one atomic write. Each of them names its whole stream up to an ID.
 func (t *markTable) migrateMarks() {
 	var marks []numberedMark
 	var deletions []store.Operation
-	for _, prefix := range []string{legacyMarkPrefix, legacyMarkPagePrefix, legacyMarkSlotPrefix, legacyMarkSetPrefix} {
+	addMark := func(id ID, recipient mesh.NodeID, number uint64) {
+		marks = append(marks, numberedMark{streamID{id.Sender, recipient}, span{0, id.Sequence}, number})
+	}
+	for _, prefix := range []string{legacyMarkPrefix, legacyMarkPagePrefix, legacyMarkSlotPrefix, legacyMarkSetPrefix, legacyMarkListPrefix} {
 		for record := range readResident(t.store, prefix) {
 			reader := openRecord(record.Value)
 			if prefix == legacyMarkPrefix {
 				reader = wire.NewReader(wire.Buffer(record.Key[len(prefix):]).Uint(reader.Uint()).Uint(0))
 			}
 			for number := uint64(legacyMarkSetSize); prefix == legacyMarkSetPrefix && reader.More(); number-- {
-				marks = append(marks, numberedMark{mark{readID(reader), reader.Node()}, number})
+				addMark(readID(reader), reader.Node(), number)
+			}
+			for prefix == legacyMarkListPrefix && reader.More() {
+				addMark(readID(reader), reader.Node(), reader.Uint())
 			}
 			for reader.More() {
 				sender, recipient := reader.Peer(), reader.Node()
-				marks = append(marks, numberedMark{mark{ID{sender, reader.Uint()}, recipient}, reader.Uint()})
+				addMark(ID{sender, reader.Uint()}, recipient, reader.Uint())
 			}
 			deletions = append(deletions, store.Operation{Key: record.Key, Delete: true})
 		}
 	}
 	slices.SortStableFunc(marks, func(a, b numberedMark) int { return cmp.Compare(a.number, b.number) })
 	for _, m := range marks {
-		t.raiseMark(m.ID, m.recipient)
+		t.raiseMark(m.stream, m.delivered)
 	}
 	t.writeDirtyPages(deletions...)
 }

@@ -51,15 +51,14 @@ type outbox struct {
 	audience        []mesh.NodeID // recipients of the latest all-hands message, shared with those that have the same
 	// ownerLanePhones had undelivered messages in the owner's lane at start, which their new ones must follow.
 	ownerLanePhones map[string]bool
-	blockedLanes    map[string]bool  // transmit nothing during a copySearch
-	storedTails     map[streamKey]ID // the latest Stored, undelivered message of each stream
+	streamEnds      streamEnds
 }
 
 // messageTable holds messages by sequence number.
 type messageTable = ordered.Map[uint64, *outgoing]
 
 func loadOutbox(p *port, disk store.Store, tuning Tuning) (*outbox, error) {
-	b := &outbox{port: p, store: disk, tuning: tuning, quota: newQuota(), ownerLanePhones: map[string]bool{}, storedTails: map[streamKey]ID{}}
+	b := &outbox{port: p, store: disk, tuning: tuning, quota: newQuota(), ownerLanePhones: map[string]bool{}, streamEnds: streamEnds{}}
 	recovered := map[uint64]*outgoing{}
 	for record := range readResident(disk, sentPrefix) {
 		if m := decodeSent(record.Value); m != nil {
@@ -150,9 +149,13 @@ func (b *outbox) writeMessages(added []*outgoing, operations []store.Operation, 
 // createMessage gives m the next ID, and returns the operations that store it.
 func (b *outbox) createMessage(m *outgoing, recipients, deferred []mesh.NodeID) []store.Operation {
 	b.lastSequence++
-	m.id, m.state = ID{b.getLaneSender(m.lane), b.lastSequence}, Queued
+	lane, streamRecipients := m.lane, recipients
+	if m.isAllHands() { // a stream of its own has the same span for every recipient
+		lane, streamRecipients = lane+allHandsStreamSuffix, []mesh.NodeID{0}
+	}
+	m.id, m.state, m.run = ID{b.getLaneSender(lane), b.lastSequence}, Queued, b.Run
+	m.starts = b.streamEnds.appendMessage(m.id, streamRecipients)
 	m.setRecipients(recipients, deferred)
-	b.updateStoredPredecessors(m)
 	var eventOperations []store.Operation
 	if m.BuildEvent != nil {
 		m.Event, eventOperations = m.BuildEvent(m.id, m.sentAt)
@@ -234,15 +237,6 @@ func (b *outbox) findMessage(sequence uint64) (*outgoing, error) {
 	return nil, cmp.Or(err, store.ErrCorrupt)
 }
 
-// findVisibleMessage is findMessage for a client. A message from a copySearch reads as store.ErrCorrupt.
-func (b *outbox) findVisibleMessage(sequence uint64) (*outgoing, error) {
-	m, err := b.findMessage(sequence)
-	if err == nil && m.hasUnknownRecipients {
-		return nil, store.ErrCorrupt
-	}
-	return m, err
-}
-
 // findByKey returns the message with the idempotency key, or nil if the key is unused.
 func (b *outbox) findByKey(key string) (m *outgoing, err error) {
 	if key == "" {
@@ -253,7 +247,7 @@ func (b *outbox) findByKey(key string) (m *outgoing, err error) {
 		return nil, nil
 	}
 	if err == nil {
-		m, err = b.findVisibleMessage(openRecord(record).Uint())
+		m, err = b.findMessage(openRecord(record).Uint())
 	}
 	// After a loss of records, another message may have the sequence number.
 	isReused := err == nil && m.IdempotencyKey != key && !m.isContentLost

@@ -18,8 +18,9 @@ type outgoing struct {
 	deferred []mesh.NodeID // the recipients that get it from a backlog, ascending
 	progress
 	detail string
-	// isContentLost marks a stored message whose record was damaged. Only its custodians can deliver
-	// it, but it stays in its streams, or a successor would move the recipient's cursor past it.
+	run    mesh.Run // that created it; zero in formats 1 to 4
+	starts spanStarts
+	// isContentLost marks a stored message whose record was damaged. Only its custodians can deliver it.
 	isContentLost      bool
 	hasProgressRecord  bool
 	unsynced           *unsyncedProgress // nil while the disk has the progress
@@ -42,19 +43,21 @@ type progress struct {
 	isSenderRevoked bool
 	// lane names the person in whose order the message is. Except in a repeat, it differs from SenderPhone
 	// only after an upgrade from a release in which the phones shared the owner's order.
-	lane string
-	// hasUnknownRecipients marks a message from a copySearch. The bitmaps of its drones do not match recipients.
-	// It has no status, because a client may have seen a final one before the damage.
-	hasUnknownRecipients bool
-	storedPredecessors   []storedPredecessor
-	abandoned            []mesh.NodeID // the recipients for which no copy is left, ascending
+	lane      string
+	abandoned []mesh.NodeID // the recipients for which no copy is left, ascending
 }
 
 // The flags of an encoded progress.
 const (
-	progressHasUnknownRecipients = 1 << iota
+	progressIsPlaceholder = 1 << iota // format 4 wrote such records for the messages whose own were lost
 	progressHasAbandoned
 )
+
+// requestVersion marks a request that has a run and spanStarts.
+const requestVersion = 2
+
+// allHandsStreamSuffix follows the lane from which the ID.Sender of an all-hands message is derived.
+const allHandsStreamSuffix = "\x00all"
 
 // repeatLanePrefix precedes the callsign, once or more, in the lanes of a person's repeats.
 const repeatLanePrefix = "\x00"
@@ -146,7 +149,7 @@ func (m *outgoing) encodeCreation() []store.Operation {
 // encode returns the record under sentPrefix: the progress, and then the request.
 func (m *outgoing) encode() []byte {
 	record := slices.Grow(beginRecord(), len(m.Body)+len(m.IdempotencyKey)+summaryBytes).Bytes(m.encodeProgress())
-	record = appendID(record.Byte(formatVersion), m.id).Text(m.IdempotencyKey)
+	record = m.starts.appendTo(appendID(record.Byte(requestVersion), m.id).Run(m.run), m.id.Sequence).Text(m.IdempotencyKey)
 	record = appendContent(appendRanges(record, m.listAllRecipients()), m.Content, m.sentAt)
 	record = appendRanges(record.Text(m.Address), m.deferred)
 	if m.isRepeatable {
@@ -159,22 +162,18 @@ func (p *progress) encodeProgress() []byte {
 	record := appendID(beginRecord(), p.id).Text(string(p.state)).Node(p.drones[0]).Node(p.drones[1])
 	record = appendRanges(record, p.recipients).Bytes(p.delivered).Size(p.revokedCount).Bool(p.isSenderRevoked)
 	record = appendRanges(record, p.revoked).Text(p.lane)
-	flags := encodeFlag(p.hasUnknownRecipients, progressHasUnknownRecipients) | encodeFlag(len(p.abandoned) > 0, progressHasAbandoned)
-	if flags != 0 || len(p.storedPredecessors) > 0 {
-		record = record.Byte(flags)
-	}
 	if len(p.abandoned) > 0 {
-		record = appendRanges(record, p.abandoned)
+		record = appendRanges(record.Byte(progressHasAbandoned), p.abandoned)
 	}
-	return p.appendStoredPredecessors(record)
+	return record
 }
 
-// decodeSent returns the message of a record under sentPrefix, or nil if it is malformed or its outcome is unknown.
+// decodeSent returns the message of a record under sentPrefix, or nil if it is malformed.
 func decodeSent(record []byte) *outgoing {
 	reader := openRecord(record)
 	saved, isValid := decodeProgress(reader.Bytes())
 	m := decodeRequest(reader.Rest())
-	if m == nil || !isValid || saved.hasUnknownRecipients {
+	if m == nil || !isValid {
 		return nil
 	}
 	m.progress = saved
@@ -184,8 +183,17 @@ func decodeSent(record []byte) *outgoing {
 
 // decodeRequest returns a Queued message, or nil if record is malformed.
 func decodeRequest(record []byte) *outgoing {
-	reader := openRecord(record)
+	reader := wire.NewReader(record)
+	version := reader.Byte()
 	m := &outgoing{progress: progress{id: readID(reader), state: Queued}}
+	switch version {
+	case formatVersion:
+		m.starts.common = m.id.Sequence - 1
+	case requestVersion:
+		m.run, m.starts = reader.Run(), readSpanStarts(reader, m.id.Sequence)
+	default:
+		reader.Fail()
+	}
 	m.IdempotencyKey = reader.Text()
 	all := readRanges(reader)
 	m.Content, m.sentAt = readContent(reader)
@@ -217,12 +225,18 @@ func decodeProgress(record []byte) (_ progress, isValid bool) {
 	}
 	if reader.More() {
 		flags := reader.Byte()
-		p.hasUnknownRecipients = flags&progressHasUnknownRecipients != 0
+		if flags&progressIsPlaceholder != 0 {
+			reader.Fail()
+		}
 		if flags&progressHasAbandoned != 0 {
 			p.abandoned = readRanges(reader)
 		}
 	}
-	p.readStoredPredecessors(reader)
+	for _, recipient := range p.abandoned { // format 4 did this in a second write
+		if index, isFound := slices.BinarySearch(p.recipients, recipient); isFound {
+			p.delivered.Add(index)
+		}
+	}
 	return p, reader.Err() == nil
 }
 
@@ -240,12 +254,9 @@ func decodeLostMessage(record []byte) *outgoing {
 	if !isValid || saved.state == Queued {
 		return nil
 	}
-	return newLostMessage(saved)
-}
-
-func newLostMessage(saved progress) *outgoing {
 	return &outgoing{
-		Request: Request{Content: Content{SenderPhone: saved.lane}, Recipients: saved.recipients}, progress: saved, isContentLost: true, hasProgressRecord: true,
+		Request: Request{Content: Content{SenderPhone: saved.lane}, Recipients: saved.recipients}, progress: saved, isContentLost: true,
+		starts: spanStarts{common: saved.id.Sequence - 1}, hasProgressRecord: true,
 		detail: "the handheld's disk lost the content; the drones have it",
 	}
 }

@@ -79,6 +79,7 @@ func TestAbsentTeamMateNeverStopsTheOthersAndGetsEverythingLater(t *testing.T) {
 	for _, recipients := range [][]int{{1, 2}, {0, 1, 2}, nil} {
 		s := newSwarm(t, 1, 2, 3, func(s *swarm) { s.tuning.MaxOutboxMessages = 20 })
 		s.Isolate(mesh.HandheldID(1))
+		s.waitForRun(0)
 		var bodies []string
 		var last ID
 		for number := range 1500 {
@@ -89,6 +90,7 @@ func TestAbsentTeamMateNeverStopsTheOthersAndGetsEverythingLater(t *testing.T) {
 			s.waitUntil("the receipt has arrived", func() bool { return len(s.getStatus(last).Undelivered) == 1 })
 			if number == 700 {
 				s.restartHandheld(0, nil)
+				s.waitForRun(0)
 			}
 		}
 		s.Run(3 * time.Second)

@@ -116,9 +116,6 @@ func (b *outbox) archiveMessage(m *outgoing) {
 
 // notifyObservers reports the new state of m, unless deferred recipients keep it Queued.
 func (b *outbox) notifyObservers(m *outgoing) {
-	if m.hasUnknownRecipients {
-		return
-	}
 	if status := b.getStatus(m); status.State != Queued || m.getSyncedProgress().state == Queued {
 		for _, observer := range b.observers {
 			observer(status)

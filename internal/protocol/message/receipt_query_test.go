@@ -21,7 +21,7 @@ func TestSenderFindsTheReceiptOfAMessageThatWasHandedOver(t *testing.T) {
 		for _, drone := range drones[:leavingCount] {
 			s.drones[drone.Index()].copies.Drain()
 		}
-		s.Run(2 * repairTimeout)
+		s.Run(2 * 5 * time.Second)
 		s.Connect(mesh.HandheldID(1), mesh.DroneID(0))
 		s.waitUntil("the copies are released", func() bool { return len(s.listHolders(id)) == 0 })
 		s.ConnectAll()

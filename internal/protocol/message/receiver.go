@@ -1,7 +1,6 @@
 package message
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -9,6 +8,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/ordered"
 	"github.com/vuhara/swarmnet/internal/base/timer"
 	"github.com/vuhara/swarmnet/internal/base/wire"
+	"github.com/vuhara/swarmnet/internal/protocol/duplicate"
 	"github.com/vuhara/swarmnet/internal/store"
 )
 
@@ -25,6 +25,7 @@ type receiver struct {
 	replyTimer timer.Timer
 	startedAt  time.Duration
 	checks     streamChecks
+	diskLoss
 
 	buildRepeatBody RepeatBuilder
 }
@@ -32,17 +33,22 @@ type receiver struct {
 func newReceiver(p *port, box *inbox) *receiver {
 	r := &receiver{port: p, inbox: box, startedAt: p.Clock.Now(), requests: requestWindow{window: newWindow(p)}, buildRepeatBody: getOriginalBody}
 	r.requests.timer.Fire, r.requests.expiryTimer.Fire, r.replyTimer.Fire = r.requestMessages, r.expireRequests, r.sendReplies
+	r.diskLoss = diskLoss{startCounter: p.Run.Counter, lostSpans: map[mesh.Peer]spanSet{}}
 	r.checks.isStarted, r.checks.queryTimer.Fire, r.checks.retryTimer.Fire = map[mesh.Peer]bool{}, r.sendChecks, r.retryChecked
 	return r
 }
 
 func (r *receiver) handleEnvelope(origin replyTarget, data []byte) error {
-	e, err := decodeEnvelope(data)
-	if err != nil || !containsID(e.listRecipients(), r.Self.ID) || !origin.id.IsDrone() && origin.id != e.id.Sender.ID {
+	reader := openRecord(data)
+	e, offered := readEnvelope(reader), offer{isAgeExact: !origin.id.IsDrone()}
+	if reader.More() {
+		offered = readOffer(reader)
+	}
+	if reader.Err() != nil || !containsID(e.listRecipients(), r.Self.ID) || !origin.id.IsDrone() && origin.id != e.id.Sender.ID {
 		return wire.ErrMalformed
 	}
 	own := e.getSlot(r.Self.ID)
-	described := summary{recipient: r.Self.ID, id: e.id, predecessor: own.predecessor, isUrgent: e.urgent, isMayday: e.isMayday}
+	described := summary{recipient: r.Self.ID, id: e.id, predecessor: own.predecessor, isUrgent: e.urgent, isMayday: e.isMayday, offer: offered}
 	r.completeRequest(e.id, origin.id)
 	if r.inbox.contains(e.id) {
 		r.Counters["message_duplicates"]++
@@ -54,6 +60,9 @@ func (r *receiver) handleEnvelope(origin replyTarget, data []byte) error {
 	plaintext, err := r.unsealEnvelope(e, own)
 	reader, delivery := wire.NewReader(plaintext), Delivery{ID: e.id}
 	delivery.Content, delivery.SentAt = readContent(reader)
+	if e.starts != nil {
+		delivery.senderRun = reader.Run()
+	}
 	if err != nil || reader.Err() != nil {
 		return wire.ErrMalformed
 	}
@@ -63,7 +72,7 @@ func (r *receiver) handleEnvelope(origin replyTarget, data []byte) error {
 	}
 	recorded.isReceived, recorded.delivery, recorded.holder, recorded.sizeBytes = true, delivery, origin.id, len(plaintext)
 	recorded.isMayday = e.isMayday // unlike an announcement, the envelope is authenticated
-	recorded.wasFlooded = origin.isFlood
+	recorded.sealedPredecessor, recorded.spanStart = own.predecessor, e.getSpan(r.Self.ID).after
 	r.arrivals.bufferedBytes += len(delivery.Body)
 	r.acceptBuffered(e.id.Sender.ID)
 	if r.isBlockedMayday(recorded, localRepeatDelay) {
@@ -81,6 +90,7 @@ func (r *receiver) handleEnvelope(origin replyTarget, data []byte) error {
 func (r *receiver) acceptBuffered(handheld mesh.NodeID) {
 	for isChanged := true; isChanged; {
 		previousCount := r.arrivals.arrivalCount
+		r.listEarlyEntries(handheld, nil)
 		for sender, arrivals := range r.arrivals.bySender.All() {
 			if sender.ID == handheld {
 				r.acceptStream(sender, arrivals)
@@ -90,33 +100,89 @@ func (r *receiver) acceptBuffered(handheld mesh.NodeID) {
 	}
 }
 
-// acceptStream accepts what it can of arrivals, and sends the receipts of all that the inbox contains.
+// acceptStream takes what it can of arrivals, and sends the receipts of all that the inbox contains.
 func (r *receiver) acceptStream(sender mesh.Peer, arrivals []*arrival) {
-	var latest *streamProgress
+	// A sender that has lost records cannot name them, but a drone may be offering them.
+	isEarlierOffered := false
 	for _, current := range arrivals {
-		latest = cmp.Or(latest, current.streamProgress)
-		if current.isReceived && !r.inbox.contains(current.id) && r.inbox.contains(current.predecessor) && !r.isCheckPending(current) &&
-			(r.reserveSpace(current, 0) || r.inbox.chargeAllowances(&current.delivery, current.sizeBytes)) {
+		if current.isReceived && (!isEarlierOffered || current.isMayday) && !r.inbox.contains(current.id) && r.isNext(current) && !r.isCheckPending(current) &&
+			r.listPrecedingEntries(current) && (r.reserveSpace(current, 0) || r.inbox.chargeAllowances(&current.delivery, current.sizeBytes)) {
 			r.appendArrival(current)
-			if r.checks.pending.Len() > 0 {
-				latest = &streamProgress{current.delivery, r.Clock.Now()}
-				latest.delivery.Body = nil
-				r.recordProgress(&current.delivery)
+		}
+		isEarlierOffered = isEarlierOffered || current.holder.IsDrone() && !r.inbox.contains(current.id) && r.isNext(current)
+	}
+	remaining := arrivals[:0]
+	for _, current := range arrivals {
+		if !r.inbox.contains(current.id) {
+			remaining = append(remaining, current)
+			continue
+		}
+		for _, target := range current.replyTargets {
+			r.sendReceipt(target, current.summary)
+		}
+		r.arrivals.releaseArrival(current)
+	}
+	clear(arrivals[len(remaining):])
+	r.arrivals.setArrivals(sender, remaining)
+	if len(remaining) > 0 {
+		r.scheduleRequests(sender)
+	}
+}
+
+// listPrecedingEntries reports whether no early entry has to join the list before current.
+func (r *receiver) listPrecedingEntries(current *arrival) bool {
+	return r.inbox.early.Len() == 0 || current.delivery.IsRepeat || r.selectFlag(current) != "" || r.listEarlyEntries(current.id.Sender.ID, current)
+}
+
+// selectFlag returns the flag of current, which is received and next.
+func (r *receiver) selectFlag(current *arrival) Flag {
+	switch {
+	case r.mayBeRepeat(current):
+		return FlagMaybeRepeat
+	case current.delivery.IsRepeat: // it is beside the list anyway
+		return ""
+	case r.inbox.isBehindList(&current.delivery, current.provenance):
+		return FlagLate
+	case r.isEarly(current):
+		return FlagEarly
+	}
+	return ""
+}
+
+// appendArrival takes current, which is next. If the store refuses a mayday together with other messages,
+// it is written again without them, as a repeat if its predecessor was among them.
+func (r *receiver) appendArrival(current *arrival) {
+	delivery, isEarly := current.delivery, r.isEarly(current)
+	delivery.Flag = r.selectFlag(current)
+	if !delivery.IsRepeat && !isEarly && !r.inbox.isBehindList(&delivery, current.provenance) {
+		r.inbox.advancePosition(&delivery, current.createdBy)
+	}
+	r.inbox.takeMessage(current.id, current.spanStart, delivery.Flag == FlagEarly)
+	if delivery.IsRepeat && r.inbox.hasEqualRepeat(&delivery) {
+		return
+	}
+	if delivery.Flag != "" {
+		r.Counters["message_"+string(delivery.Flag)]++
+	}
+	if delivery.Flag == FlagEarly {
+		awaited := current.predecessor
+		if r.inbox.early.Has(current.sealedPredecessor) {
+			awaited = current.sealedPredecessor
+		}
+		r.inbox.holdEarly(&earlyEntry{current.id, awaited, delivery.senderRun, delivery.SenderPhone, r.inbox.nextCursor})
+	}
+	var retryMayday func()
+	if current.isMayday {
+		mayday := *current // releaseArrival discards the body
+		retryMayday = func() {
+			if r.isNext(&mayday) && r.listPrecedingEntries(&mayday) {
+				r.appendArrival(&mayday)
+			} else if r.isBlockedMayday(&mayday, 0) {
+				r.appendLocalRepeat(&mayday)
 			}
 		}
 	}
-	for ; len(arrivals) > 0 && r.inbox.contains(arrivals[0].id); arrivals = arrivals[1:] {
-		for _, target := range arrivals[0].replyTargets {
-			r.sendReceipt(target, arrivals[0].summary)
-		}
-		r.arrivals.releaseArrival(arrivals[0])
-		arrivals[0] = nil
-	}
-	r.arrivals.setArrivals(sender, arrivals)
-	if len(arrivals) > 0 {
-		arrivals[0].streamProgress = latest
-		r.scheduleRequests(sender)
-	}
+	r.inbox.appendDelivery(delivery, r.canUseReserve(current), retryMayday)
 }
 
 // reserveSpace reports whether the inbox would take current after aheadBytes of other messages.
@@ -143,8 +209,6 @@ func (r *receiver) handleAnnouncement(holder mesh.NodeID, summaries []summary) {
 	summaries = slices.DeleteFunc(summaries, func(s summary) bool { return s.recipient != r.Self.ID || !holder.IsDrone() && holder != s.id.Sender.ID })
 	for index, described := range summaries {
 		if r.inbox.contains(described.id) {
-			// A backup announces only its first message, so the receipt covers all that are on disk.
-			described.id.Sequence = max(described.id.Sequence, r.inbox.durable[described.id.Sender])
 			r.sendReceipt(replyTarget{id: holder}, described)
 		} else {
 			r.recordAnnounced(holder, described)
@@ -166,20 +230,27 @@ func (r *receiver) recordAnnounced(holder mesh.NodeID, described summary) {
 	if holder.IsDrone() || recorded.holder == 0 {
 		recorded.holder, recorded.requestCount = holder, 0
 	}
-	if r.inbox.contains(recorded.predecessor) || r.arrivals.findArrival(recorded.predecessor) != nil {
+	if r.inbox.hasPassed(recorded.predecessor) || r.arrivals.findArrival(recorded.predecessor) != nil {
 		return
 	}
-	// The restart is a hint, so wrong clocks only cost time.
-	answer, uptime := verdictBlocked, r.Clock.Now()-r.startedAt
-	if uptime < slowMarkQueryDelay/2 || recorded.isReceived && uptime < r.Clock.WallTime().Sub(recorded.delivery.SentAt) {
+	answer := verdictBlocked
+	if r.Clock.Now()-r.startedAt < slowMarkQueryDelay/2 || recorded.createdBy < r.startedAt {
 		answer = verdictBlockedAfterRestart
 	}
 	r.queueReply(holder, described.buildReply(answer))
 }
 
+// sendReceipt names the taken message described, with all that adjoin it. It sends none while another device runs this handheld's key:
+// the holders then keep the message, and the device that stays on gets it.
 func (r *receiver) sendReceipt(target replyTarget, described summary) {
-	receipt := described.buildReply(verdictDelivered)
-	r.inbox.callWhenDurable(receipt.id, func() {
+	if _, isDuplicated := r.Faults[duplicate.FaultName]; isDuplicated && described.id.Sender.ID != r.Self.ID {
+		r.queueReply(target.id, described.buildReply(verdictWithheld))
+		return
+	}
+	taken, _ := r.inbox.streams[described.id.Sender].taken.findSpan(described.id.Sequence)
+	receipt := buildReceipt(described.getStream(), taken)
+	receipt.isUrgent = described.isUrgent
+	r.inbox.callWhenDurable(func() {
 		if target.isFlood {
 			receipt.isUrgent = false
 			r.timers.ScheduleAfter(&timer.Timer{Fire: func() { r.queueReply(target.id, receipt) }}, r.drawDelay(floodReceiptSpread))
@@ -189,11 +260,14 @@ func (r *receiver) sendReceipt(target replyTarget, described summary) {
 	})
 }
 
-// queueReply adds reply to this tick's datagram for holder. A receipt replaces an earlier one of its stream.
+// queueReply adds reply to this tick's datagram for holder. A receipt joins the previous one if their spans touch.
 func (r *receiver) queueReply(holder mesh.NodeID, reply summary) {
 	queued := r.replies.Get(holder)
-	if last := len(queued) - 1; last >= 0 && reply.verdict == verdictDelivered && queued[last].verdict == verdictDelivered && reply.hasSameStream(&queued[last]) {
-		queued[last].id.Sequence, queued[last].isUrgent = max(queued[last].id.Sequence, reply.id.Sequence), queued[last].isUrgent || reply.isUrgent
+	if last := len(queued) - 1; last >= 0 && reply.verdict == verdictDelivered && queued[last].verdict == verdictDelivered && reply.hasSameStream(&queued[last]) &&
+		reply.getSpan().touches(queued[last].getSpan()) {
+		isUrgent := queued[last].isUrgent || reply.isUrgent
+		queued[last] = buildReceipt(reply.getStream(), reply.getSpan().unite(queued[last].getSpan()))
+		queued[last].isUrgent = isUrgent
 		return
 	}
 	r.replies.Set(holder, append(queued, reply))

@@ -22,18 +22,36 @@ const (
 // arrival is a message that the recipient knows of and that is not yet in its inbox.
 type arrival struct {
 	summary
-	isReceived     bool
-	wasAnnounced   bool
-	wasFlooded     bool
-	hasRepeat      bool            // the inbox is known to have a synced repeat of it
-	streamProgress *streamProgress // kept on the first arrival of a stream while a check is pending
-	delivery       Delivery        // authenticated; it has its body only while isReceived
-	holder         mesh.NodeID     // is asked for the message; 0 if none is known
-	requestCount   int             // since the latest announcement
-	replyTargets   []replyTarget
-	firstHeardAt   time.Duration
-	heardAt        time.Duration
-	request        flight // the latest one
+	isReceived        bool
+	wasAnnounced      bool
+	hasRepeat         bool          // the inbox is known to have a synced repeat of it
+	sealedPredecessor ID            // that the envelope names
+	spanStart         uint64        // that the envelope states
+	blockedTime       time.Duration // with coverage, while no holder offered the predecessor
+	provenance                      // by the offers so far
+	staleness
+	delivery     Delivery    // authenticated; it has its body only while isReceived
+	holder       mesh.NodeID // is asked for the message; 0 if none is known
+	requestCount int         // since the latest announcement
+	replyTargets []replyTarget
+	firstHeardAt time.Duration
+	heardAt      time.Duration
+	request      flight // the latest one
+}
+
+// staleness sums up offer.isStale of the holders.
+type staleness struct{ hasStaleDrone, hasCurrentDrone, hasStaleSender bool }
+
+// isStale discounts the sender if a drone that is in touch with its partner still has the message.
+func (s staleness) isStale() bool { return s.hasStaleDrone || s.hasStaleSender && !s.hasCurrentDrone }
+
+func (a *arrival) recordOffer(offered offer, holder mesh.NodeID, now time.Duration) {
+	a.createdBy, a.isAgeExact = min(a.createdBy, now-offered.age), a.isAgeExact || offered.isAgeExact
+	if holder.IsDrone() {
+		a.hasStaleDrone, a.hasCurrentDrone = a.hasStaleDrone || offered.isStale, a.hasCurrentDrone || !offered.isStale
+	} else {
+		a.hasStaleSender = offered.isStale
+	}
 }
 
 // replyTarget is a holder that is owed a receipt.
@@ -79,12 +97,13 @@ func (b *reorderBuffer) recordArrival(described summary, origin replyTarget, now
 			b.releaseArrival(arrivals[count-1])
 			arrivals = arrivals[:count-1]
 		}
-		arrivals = slices.Insert(arrivals, index, &arrival{summary: described, firstHeardAt: now})
+		arrivals = slices.Insert(arrivals, index, &arrival{summary: described, firstHeardAt: now, provenance: provenance{createdBy: now}})
 		b.bySender.Set(described.id.Sender, arrivals)
 		b.arrivalCount++
 	}
 	recorded := arrivals[index]
 	recorded.heardAt = now
+	recorded.recordOffer(described.offer, origin.id, now)
 	recorded.isMayday = recorded.isMayday || described.isMayday && !recorded.isReceived // a sender without the content does not set it
 	if recorded.predecessor != (ID{}) {
 		recorded.predecessor = described.predecessor
@@ -98,13 +117,15 @@ func (b *reorderBuffer) recordArrival(described summary, origin replyTarget, now
 	return recorded
 }
 
-// escalateThrough makes the arrival of id and those that it waits for urgent, also across a restart of their sender.
+// escalateThrough makes the arrival of id and those that it waits for urgent, also in other streams of their sender.
 func (b *reorderBuffer) escalateThrough(id ID) {
-	if arrivals, index, found := b.findIndex(id); found {
-		for arrivals[index].isUrgent = true; index > 0 && !arrivals[index-1].isUrgent; index-- {
-			arrivals[index-1].isUrgent = true
+	arrivals, last, found := b.findIndex(id)
+	for index := last; found && index >= 0 && (index == last || !arrivals[index].isUrgent); index-- {
+		current := arrivals[index]
+		current.isUrgent = true
+		if earlier := b.findArrival(current.predecessor); earlier != nil && earlier.id.Sender != id.Sender && !earlier.isUrgent {
+			b.escalateThrough(earlier.id)
 		}
-		b.escalateThrough(arrivals[0].predecessor)
 	}
 }
 

@@ -54,7 +54,7 @@ func (b *outbox) listLagging(m *outgoing, recipients, deferred []mesh.NodeID) (l
 
 // needsDrones reports whether the stream may contain a message that only the drones still have.
 func (b *outbox) needsDrones(key streamKey) bool {
-	return b.blockedLanes[key.lane] || b.byLostStream[key].messageCount > 0
+	return b.byLostStream[key].messageCount > 0
 }
 
 // createRepeat returns a repeat of m, and the operations that store it.

@@ -107,7 +107,7 @@ func (r *receiver) requestFrom(arrivals []*arrival) bool {
 		if current.isUrgent && !current.request.isUrgent && current.holder != 0 && w.requested.Get(current.id) == current {
 			r.endRequest(current) // the answer to an ordinary request may wait behind any number of messages
 		}
-		if current.isReceived && r.inbox.isFull && r.inbox.contains(current.predecessor) {
+		if current.isReceived && r.inbox.isFull && r.isNext(current) {
 			return true // its successors would only fill the reorder buffer
 		}
 		if current.isReceived || current.holder == 0 || w.requested.Has(current.id) || !r.canBuffer(current) {
@@ -126,7 +126,7 @@ func (r *receiver) requestFrom(arrivals []*arrival) bool {
 
 // canBuffer reports whether announced is next in its stream, or follows a requested message and fits the reorder buffer.
 func (r *receiver) canBuffer(announced *arrival) bool {
-	if r.inbox.contains(announced.predecessor) {
+	if r.isNext(announced) {
 		return true
 	}
 	previous := r.arrivals.findArrival(announced.predecessor)

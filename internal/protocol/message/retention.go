@@ -1,10 +1,13 @@
 package message
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/store"
@@ -15,6 +18,10 @@ const (
 	evictedKey = "m/e"
 	// readPrefix precedes the name of a reader. The value is the cursor that it has acknowledged.
 	readPrefix = "m/r"
+	// readerNameSeparator is in no callsign.
+	readerNameSeparator = "\x01"
+	// maxNamedReaders bounds the acknowledgements that are kept for the programs of one person. A forgotten one only repeats entries.
+	maxNamedReaders = 64
 	// inboxFault is the name of the fault of a full inbox.
 	inboxFault = "inbox"
 	// The inbox may hold this many times the store's free space, and so takes at most three quarters of the
@@ -54,12 +61,33 @@ func encodeTotals(retained usage, lastCursor uint64) store.Operation {
 	return store.Operation{Key: totalsKey, Value: beginRecord().Int(int64(retained.messageCount)).Int(int64(retained.sizeBytes)).Uint(lastCursor)}
 }
 
+// NameReader returns the reader of a program of person that keeps its own acknowledgement. With an empty name, it returns person.
+func NameReader(person, name string) string {
+	if name == "" {
+		return person
+	}
+	return person + readerNameSeparator + name
+}
+
 // acknowledgeCursor implements Endpoint.Acknowledge.
 func (b *inbox) acknowledgeCursor(reader string, cursor uint64) {
-	previous := b.readCursors[reader]
-	if previous < cursor && cursor <= b.lastCursor {
+	if person, _, isNamed := strings.Cut(reader, readerNameSeparator); isNamed {
+		b.acknowledgeCursor(person, cursor)
+		defer b.trimNamedReaders(person)
+	}
+	if previous := b.readCursors[reader]; previous < cursor && cursor <= b.lastCursor {
 		b.readCursors[reader], b.scannedCursor = cursor, min(b.scannedCursor, previous)
 		b.store.Write(nil, store.Operation{Key: readPrefix + reader, Value: beginRecord().Uint(cursor), UseReserve: true})
+	}
+}
+
+// trimNamedReaders forgets the named reader of person that is farthest behind, if there are more than maxNamedReaders.
+func (b *inbox) trimNamedReaders(person string) {
+	readers := slices.DeleteFunc(slices.Sorted(maps.Keys(b.readCursors)), func(reader string) bool { return !strings.HasPrefix(reader, person+readerNameSeparator) })
+	if len(readers) > maxNamedReaders {
+		slowest := slices.MinFunc(readers, func(first, second string) int { return cmp.Compare(b.readCursors[first], b.readCursors[second]) })
+		delete(b.readCursors, slowest)
+		b.store.Write(nil, store.Operation{Key: readPrefix + slowest, Delete: true})
 	}
 }
 

@@ -91,7 +91,7 @@ func (s *sender) abandonStream(tail *link) {
 		s.outbox.beginChange(m)
 		m.revoked, m.revokedCount = slices.Sorted(slices.Values(append(m.revoked, l.recipient))), m.revokedCount+1
 		m.isCustodyUnavailable = m.isCustodyUnavailable || len(m.links) == 1
-		s.removeHead(l)
+		s.removeLink(l)
 	}
 }
 

@@ -168,7 +168,7 @@ func TestBacklogsOfAbsentRecipientsKeepNoContentInMemory(t *testing.T) {
 	}
 	initialBytes := measureHeapBytes()
 	for _, index := range team[1:] { // each has returned briefly, and got the messages before its backlog
-		s.handhelds[0].sender.dispatcher.applyReceipt(mesh.HandheldID(index), lastOpen)
+		s.handhelds[0].sender.dispatcher.applyReceipt(streamID{lastOpen.Sender, mesh.HandheldID(index)}, span{0, lastOpen.Sequence})
 	}
 	s.Run(time.Second)
 	require.Less(t, measureHeapBytes()-initialBytes, 3<<20)

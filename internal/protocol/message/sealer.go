@@ -22,7 +22,12 @@ const (
 // so that one recipient cannot forge content for another. A message with an audience is encrypted under
 // the latest key that all handhelds share, and signed.
 func (p *port) sealEnvelope(e *envelope, m *outgoing) {
-	plaintext := appendContent(make([]byte, 0, len(m.Body)+32), m.Content, m.sentAt)
+	run := m.run
+	if run.Nonce == p.Run.Nonce {
+		run = p.Run // whose counter may have been raised since
+	}
+	e.starts = &m.starts
+	plaintext := appendContent(make([]byte, 0, len(m.Body)+48), m.Content, m.sentAt).Run(run)
 	if e.hasAudience() {
 		for latest := range p.keyring.IterateGroupCiphers(e.id.Sender.ID) {
 			ciphertext := p.encryptPayload(latest, plaintext, nil)
@@ -84,6 +89,9 @@ func buildAssociatedData(e *envelope, own slot) []byte {
 	}
 	if e.isMayday {
 		data = data.Byte(envelopeIsMayday)
+	}
+	if e.starts != nil {
+		data = data.Byte(envelopeHasSpans).Uint(e.starts.getStart(own.recipient))
 	}
 	return data
 }

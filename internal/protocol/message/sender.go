@@ -31,19 +31,17 @@ type transmission struct {
 // when no drone takes it, or when it has had no receipt for a while.
 type sender struct {
 	*port
-	outbox           *outbox
-	inbox            *inbox
-	dispatcher       *dispatcher
-	uplink           uplink
-	directory        directoryQuery
-	tails            map[streamKey]*link
-	buildNotice      NoticeBuilder
-	buildLossNotice  NoticeBuilder
-	buildRepeatBody  RepeatBuilder
-	search           copySearch
-	receiptFloodAt   time.Duration // before which queryCustodian does not flood
-	contentWaits     map[streamKey]*contentWait
-	lostContentTimer timer.Timer
+	outbox          *outbox
+	inbox           *inbox
+	dispatcher      *dispatcher
+	runs            runAnnouncer
+	uplink          uplink
+	directory       directoryQuery
+	tails           map[streamKey]*link
+	buildNotice     NoticeBuilder
+	buildLossNotice NoticeBuilder
+	buildRepeatBody RepeatBuilder
+	receiptFloodAt  time.Duration // before which queryCustodian does not flood
 }
 
 func newSender(p *port, box *outbox, received *inbox) *sender {
@@ -51,10 +49,8 @@ func newSender(p *port, box *outbox, received *inbox) *sender {
 	s.dispatcher = &dispatcher{port: p, isReachable: s.directory.isReachable, onProbe: s.queryCustodian, onProbeSkipped: s.queryDirectory, onRevoked: s.settleRevoked}
 	s.uplink.timer.Fire, s.uplink.refusedUntil, s.directory.nextAt = s.submitWaiting, p.Clock.Now(), p.Clock.Now()
 	s.uplink.ordinary.window, s.uplink.urgent.window = newWindow(p), newWindow(p)
+	s.runs = runAnnouncer{port: p, store: box.store, answeredAt: mesh.Never}
 	s.buildRepeatBody = getOriginalBody
-	s.contentWaits, s.lostContentTimer.Fire = map[streamKey]*contentWait{}, s.runLostContentRound
-	s.scheduleLostContentRound()
-	s.startCopySearch()
 	for _, m := range box.open.All() {
 		if m.isRepeatable {
 			m.BuildRepeatBody = func(ID) []byte { return s.buildRepeatBody(box.getStatus(m)) }
@@ -62,7 +58,7 @@ func newSender(p *port, box *outbox, received *inbox) *sender {
 		}
 		s.startMessage(m)
 	}
-	if len(box.blockedLanes)+len(box.byLostStream) > 0 {
+	if len(box.byLostStream) > 0 {
 		s.timers.ScheduleAfter(&timer.Timer{Fire: s.repeatBlocked}, 0)
 	}
 	for key := range box.backlogs.All() {
@@ -87,10 +83,6 @@ func (s *sender) handleWritten(m *outgoing) {
 
 // startMessage appends a durable message to its recipients' streams and begins to transmit it.
 func (s *sender) startMessage(m *outgoing) {
-	if s.outbox.blockedLanes[m.lane] {
-		s.startLocalDelivery(m)
-		return // until finishCopySearch
-	}
 	m.isUrgent, m.queuedAt, m.isCustodyUnavailable = m.Urgent, s.Clock.Now(), len(m.recipients) == 0
 	m.progressTimer.Fire, m.submitTimer.Fire = func() { s.reportProgress(m) }, func() { s.handleSubmitTimer(m) }
 	for index := range m.recipients {
@@ -134,7 +126,7 @@ func (s *sender) floodMessage(m *outgoing) {
 
 // findOpen returns the transmitted, unfinished message id, or nil.
 func (s *sender) findOpen(id ID) *outgoing {
-	if m := s.outbox.open.Get(id.Sequence); m != nil && m.id == id && m.state != Pending && !s.outbox.blockedLanes[m.lane] {
+	if m := s.outbox.open.Get(id.Sequence); m != nil && m.id == id && m.state != Pending {
 		return m
 	}
 	return nil
@@ -142,7 +134,7 @@ func (s *sender) findOpen(id ID) *outgoing {
 
 func (s *sender) handleProgress(drone mesh.NodeID, progress report) {
 	m := s.findOpen(progress.id)
-	if m == nil || !drone.IsDrone() || m.hasUnknownRecipients {
+	if m == nil || !drone.IsDrone() {
 		return
 	}
 	s.uplink.pacer.setInterval(s.Clock.Now(), progress.interval)
@@ -161,10 +153,6 @@ func (s *sender) markStored(m *outgoing) {
 	s.Counters["message_acknowledged"]++
 	s.outbox.beginChange(m)
 	m.state, m.drones, m.detail = Stored, m.heldBy, ""
-	s.outbox.updateStoredPredecessors(m)
-	for _, l := range m.links {
-		s.outbox.storedTails[l.getStreamKey()] = m.id
-	}
 	if !m.isAllHands() {
 		m.envelope = nil // a backlog would otherwise take twice the memory
 	}
@@ -207,9 +195,6 @@ func (s *sender) finishMessage(m *outgoing) {
 	s.stopTransmission(m)
 	s.outbox.beginChange(m)
 	m.state, m.detail = Delivered, ""
-	if len(m.deferred) == 0 {
-		m.storedPredecessors = nil
-	}
 	if m.isSenderRevoked || len(m.abandoned) > 0 || m.isMissedByAll(m.revokedCount) {
 		m.state = Rejected
 	}

@@ -1,6 +1,7 @@
 package message
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -9,17 +10,15 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/timer"
 )
 
-// Either end of a stream may have lost its disk, and neither can tell. So before a run of the recipient takes its first message
-// of a stream, it asks every drone about that message if it is old. The marks show whether a lost disk had it. The query also
+// Either end of a stream may have lost its disk, and neither can be sure. So before a run of the recipient takes its first message
+// of a stream, it asks every drone about that message if it is old. The answers show whether a lost disk had it. The query also
 // makes the drones announce what else they hold, which shows the earlier messages that a sender with a lost disk cannot name.
-// Urgent messages never wait for this. See journal/bug-220-lost-disks.md.
+// A check only selects flags. A mayday never waits for one. See journal/exact-receipts.md.
 const (
 	// checkInterval leaves a handheld's flood rate to its maydays.
 	checkInterval = 1500 * time.Millisecond
-	// A message is old if it was sent before the recipient's start, or if it is announced and was sent minCheckedAge ago.
+	// A message is old if a holder had it before the recipient's start, or announces it with an age above minCheckedAge.
 	minCheckedAge = 10 * time.Second
-	// A message that was sent over maxClockLead in the future has an unknown age, so it counts as old too.
-	maxClockLead = 2 * time.Second
 	// earlierStreamTimeout ends the wait for an earlier stream that makes no progress.
 	earlierStreamTimeout = 3 * time.Second
 	recheckInterval      = 50 * time.Millisecond
@@ -34,16 +33,22 @@ type streamChecks struct {
 }
 
 type streamCheck struct {
-	first       ID
-	answeredAt  time.Duration // when the answers are due; mesh.Never before the query
-	senderPhone string        // of first
-	progressAt  time.Duration // when the inbox last took a message of the same person
+	first      ID
+	answeredAt time.Duration // when the answers are due; mesh.Never before the query
 }
 
-// streamProgress describes the latest message that the inbox took from a stream.
-type streamProgress struct {
-	delivery   Delivery // without its body
-	acceptedAt time.Duration
+// diskLoss is the evidence of this run that the handheld has had entries which its disk lacks.
+type diskLoss struct {
+	startCounter   uint64                // of Environment.Run, which only a peer's evidence raises
+	hasLostEntries bool                  // a mark has shown it
+	lostSpans      map[mesh.Peer]spanSet // the marks of the streams in which a lost disk had the checked message
+}
+
+func (r *receiver) hasLostDisk() bool { return r.hasLostEntries || r.Run.Counter != r.startCounter }
+
+// mayBeRepeat reports whether a lost disk had current, or may have had it from a holder that is out of touch with the present ones.
+func (r *receiver) mayBeRepeat(current *arrival) bool {
+	return r.lostSpans[current.id.Sender].contains(current.id.Sequence) || r.hasLostDisk() && current.createdBy < r.startedAt && current.isStale()
 }
 
 // isCheckPending reports whether current, which is received and next in its stream, must wait.
@@ -53,13 +58,13 @@ func (r *receiver) isCheckPending(current *arrival) bool {
 		return false
 	}
 	switch check := c.pending.Get(sender); {
-	case current.isUrgent || sender.ID == r.Self.ID:
+	case current.isMayday || current.isUrgent && !r.mayBeRepeat(current) || sender.ID == r.Self.ID:
 	// A holder that missed a receipt offers an earlier message, about which the query for a later one shows nothing.
 	case (check == nil || current.id.Sequence < check.first.Sequence) && r.isOld(current):
 		r.startCheck(current)
 		return true
 	case check == nil && r.hasEarlierStream(current, &streamCheck{answeredAt: now}):
-		c.pending.Set(sender, &streamCheck{first: current.id, answeredAt: now, senderPhone: current.delivery.SenderPhone})
+		c.pending.Set(sender, &streamCheck{first: current.id, answeredAt: now})
 		r.timers.ScheduleWithin(&c.retryTimer, recheckInterval)
 		return true
 	case check != nil && (now < check.answeredAt || r.hasEarlierStream(current, check)):
@@ -71,7 +76,7 @@ func (r *receiver) isCheckPending(current *arrival) bool {
 }
 
 func (r *receiver) startCheck(first *arrival) {
-	r.checks.pending.Set(first.id.Sender, &streamCheck{first: first.id, answeredAt: mesh.Never, senderPhone: first.delivery.SenderPhone})
+	r.checks.pending.Set(first.id.Sender, &streamCheck{first: first.id, answeredAt: mesh.Never})
 	r.timers.ScheduleWithin(&r.checks.queryTimer, max(r.checks.queryAt-r.Clock.Now(), recheckInterval))
 }
 
@@ -89,40 +94,39 @@ func (r *receiver) startSuccessorChecks() {
 	}
 }
 
-// recordProgress restarts the earlierStreamTimeout of the other streams of the person who sent accepted.
-func (r *receiver) recordProgress(accepted *Delivery) {
-	for sender, check := range r.checks.pending.All() {
-		if sender.ID == accepted.ID.Sender.ID && check.senderPhone == accepted.SenderPhone {
-			check.progressAt = r.Clock.Now()
-		}
-	}
-}
-
 func (r *receiver) isOld(current *arrival) bool {
-	age, uptime := r.Clock.WallTime().Sub(current.delivery.SentAt), r.Clock.Now()-r.startedAt
-	// Only a message that is not yet stored is flooded, and all its recipients would query at once.
-	hasUnknownAge := age < -maxClockLead && !current.wasFlooded
-	return age > uptime+time.Millisecond || hasUnknownAge || current.wasAnnounced && age > minCheckedAge // SentAt is rounded down
+	return current.createdBy < r.startedAt || current.wasAnnounced && r.Clock.Now()-current.createdBy > minCheckedAge
 }
 
-// hasEarlierStream reports whether another stream is arriving that the author of current may have sent before it. Only the
-// sender's clock orders two streams that do not name each other. If that is wrong, they arrive in the wrong order.
+// hasEarlierStream reports whether another run's stream is arriving that the author of current may have sent before it.
 func (r *receiver) hasEarlierStream(current *arrival, check *streamCheck) bool {
+	progressAt := check.answeredAt
+	if latest := r.inbox.positions[current.delivery.getAuthor()]; latest.run.Nonce != current.delivery.senderRun.Nonce {
+		progressAt = max(progressAt, latest.takenAt)
+	}
 	for sender, arrivals := range r.arrivals.bySender.All() {
-		if sender.ID != current.id.Sender.ID || sender == current.id.Sender || !r.inbox.contains(arrivals[0].predecessor) {
+		if sender.ID != current.id.Sender.ID || sender == current.id.Sender || !r.isNext(arrivals[0]) {
 			continue
 		}
-		other, progressAt := &arrivals[0].delivery, max(check.answeredAt, check.progressAt)
-		if latest := arrivals[0].streamProgress; latest != nil {
-			other, progressAt = &latest.delivery, max(progressAt, latest.acceptedAt)
-		}
-		isEarlier := other.SenderPhone == current.delivery.SenderPhone && other.SentAt.Before(current.delivery.SentAt)
-		isAwaitingCheck := isEarlier && arrivals[0].isReceived && r.checks.pending.Has(sender)
-		if isAwaitingCheck || (isEarlier || other.ID == ID{}) && r.Clock.Now() < progressAt+earlierStreamTimeout {
+		other := arrivals[0]
+		isEarlier := other.delivery.ID != ID{} && other.precedes(current)
+		otherCheck := r.checks.pending.Get(sender)
+		isAwaitingCheck := isEarlier && other.isReceived && otherCheck != nil && r.Clock.Now() < otherCheck.answeredAt
+		if isAwaitingCheck || (isEarlier || other.delivery.ID == ID{} && other.createdBy <= current.createdBy) && r.Clock.Now() < progressAt+earlierStreamTimeout {
 			return true
 		}
 	}
 	return false
+}
+
+// precedes reports whether one person seems to have sent a and later in that order, in different runs. Both must have been received.
+func (a *arrival) precedes(later *arrival) bool {
+	run, laterRun := a.delivery.senderRun, later.delivery.senderRun
+	order := cmp.Compare(a.createdBy, later.createdBy)
+	if !a.isAgeExact || !later.isAgeExact {
+		order = cmp.Or(cmp.Compare(run.Counter, laterRun.Counter), order)
+	}
+	return a.delivery.SenderPhone == later.delivery.SenderPhone && run.Nonce != laterRun.Nonce && order < 0
 }
 
 // sendChecks asks about the streams that have had no query. A flood that the network refuses does not count as one.
@@ -159,7 +163,7 @@ func (r *receiver) retryChecked() {
 			if arrivals := r.arrivals.bySender.Get(sender); len(arrivals) == 0 {
 				r.checks.pending.Delete(sender)
 				r.checks.isStarted[sender] = true
-			} else if awaited := arrivals[0].predecessor; !r.inbox.contains(awaited) && !r.checks.pending.Has(awaited.Sender) {
+			} else if awaited := arrivals[0].predecessor; !r.isNext(arrivals[0]) && !r.checks.pending.Has(awaited.Sender) {
 				r.checks.pending.Delete(sender)
 			}
 		}
@@ -167,13 +171,13 @@ func (r *receiver) retryChecked() {
 	}
 }
 
-// handleMarks takes the answer to a check. What a lost disk had counts as delivered.
+// handleMarks takes the answer to a check.
 func (r *receiver) handleMarks(origin mesh.NodeID, replies []summary) {
 	for _, reply := range replies {
-		if origin.IsDrone() && reply.verdict == verdictDelivered && reply.recipient == r.Self.ID && r.checks.pending.Has(reply.id.Sender) {
-			r.Counters["message_marks_adopted"]++
-			r.inbox.raiseDurable(reply.id)
-			r.acceptBuffered(reply.id.Sender.ID)
+		check := r.checks.pending.Get(reply.id.Sender)
+		if origin.IsDrone() && reply.verdict == verdictDelivered && reply.recipient == r.Self.ID && check != nil &&
+			reply.getSpan().contains(check.first.Sequence) && !r.inbox.contains(check.first) {
+			r.hasLostEntries, r.lostSpans[reply.id.Sender] = true, r.lostSpans[reply.id.Sender].addSpan(reply.getSpan())
 		}
 	}
 }

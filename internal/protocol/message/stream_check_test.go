@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/virtual"
 )
 
@@ -24,7 +23,10 @@ func (s *swarm) deliverWithout(staleID mesh.NodeID) {
 	require.Equal(s.t, []string{"first"}, s.readBodies(1))
 }
 
-func TestHolderThatMissedTheReceiptDeliversNothingAgainToALostDisk(t *testing.T) {
+// repeatOutcomes holds the right inboxes of a new disk. The holder may get the receipt before it reaches the recipient.
+var repeatOutcomes = [][]string{{"first (maybe_repeat)", "second"}, {"second"}}
+
+func TestHolderThatMissedTheReceiptFlagsWhatItDeliversAgainToALostDisk(t *testing.T) {
 	forEachLostDisk(t, func(t *testing.T, captureDisk func(*testHandheld) *virtual.Disk) {
 		for _, staleID := range []mesh.NodeID{mesh.HandheldID(0), mesh.DroneID(0), mesh.DroneID(1)} {
 			for _, uptime := range []time.Duration{0, time.Minute} {
@@ -36,13 +38,13 @@ func TestHolderThatMissedTheReceiptDeliversNothingAgainToALostDisk(t *testing.T)
 				s.ConnectAll()
 				s.sendText(0, "second", 1)
 				s.waitUntilIdle()
-				require.Equal(t, []string{"second"}, s.readBodies(1), "staleID %s, uptime %s", staleID, uptime)
+				require.Contains(t, repeatOutcomes, s.readBodies(1), "staleID %s, uptime %s", staleID, uptime)
 			}
 		}
 	})
 }
 
-func TestLostDiskWithASlowClockGetsNothingAgainFromAHolderThatMissedTheReceipt(t *testing.T) {
+func TestLostDiskWithASlowClockFlagsWhatAHolderDeliversAgain(t *testing.T) {
 	forEachLostDisk(t, func(t *testing.T, captureDisk func(*testHandheld) *virtual.Disk) {
 		for _, staleID := range []mesh.NodeID{mesh.HandheldID(0), mesh.DroneID(0), mesh.DroneID(1)} {
 			for _, clockOffset := range []time.Duration{-time.Hour, -30 * time.Second, -15 * time.Second} {
@@ -55,7 +57,7 @@ func TestLostDiskWithASlowClockGetsNothingAgainFromAHolderThatMissedTheReceipt(t
 				s.ConnectAll()
 				s.sendText(0, "second", 1)
 				s.waitUntilIdle()
-				require.Equal(t, []string{"second"}, s.readBodies(1), "staleID %s, clockOffset %s", staleID, clockOffset)
+				require.Contains(t, repeatOutcomes, s.readBodies(1), "staleID %s, clockOffset %s", staleID, clockOffset)
 			}
 		}
 	})
@@ -63,7 +65,7 @@ func TestLostDiskWithASlowClockGetsNothingAgainFromAHolderThatMissedTheReceipt(t
 
 func TestAllHandsTextFromAFastClockCausesNoMarkQueries(t *testing.T) {
 	s := newSwarm(t, 1, 2, 10)
-	s.handhelds[0].Process.SetSkew(2*maxClockLead, 0)
+	s.handhelds[0].Process.SetSkew(time.Minute, 0)
 	s.Run(time.Second)
 	s.sendText(0, "to all hands")
 	s.waitUntilIdle()
@@ -146,7 +148,7 @@ func TestRefusedMarkQueryIsNotTakenForAnUnansweredOne(t *testing.T) {
 	recipient.network = floodLimitedNetwork{recipient.network.(floodingNetwork), s.Now() + 10*time.Second}
 	s.ConnectAll()
 	s.waitUntilIdle()
-	require.Empty(t, s.readBodies(1))
+	require.Equal(t, []string{"first (maybe_repeat)"}, s.readBodies(1))
 }
 
 func TestRecentMessageOfANewDiskWaitsForTheBacklogOfTheLostOne(t *testing.T) {
@@ -183,7 +185,7 @@ func TestRecentStoredMessageOfANewDiskWaitsForAnOldOne(t *testing.T) {
 	}
 }
 
-func TestRestartedSenderPushesNothingAgainToALostDisk(t *testing.T) {
+func TestPushOfARestartedSenderToALostDiskIsFlagged(t *testing.T) {
 	s := newSwarm(t, 1, 2, 2)
 	s.Isolate(mesh.HandheldID(1))
 	s.waitForState(s.sendText(0, "to all hands"), Stored)
@@ -194,46 +196,95 @@ func TestRestartedSenderPushesNothingAgainToALostDisk(t *testing.T) {
 	s.Run(time.Minute)
 	s.restartHandheld(0, nil)
 	s.waitUntilIdle()
-	require.Empty(t, s.readBodies(1))
+	require.Equal(t, []string{"to all hands (maybe_repeat)"}, s.readBodies(1))
 }
 
-func TestKnownIssueMessageArrivesAgainWhileItsMarksAreOutOfReach(t *testing.T) {
-	knownissue.Expect(t, "a recipient with a new disk gets a message again if no drone in reach has its receipt")
-	s := newSwarm(t, 1, 2, 2)
-	s.deliverWithout(mesh.DroneID(1))
-	s.restartHandheld(1, virtual.NewDisk())
-	s.Isolate(mesh.HandheldID(1))
-	s.Connect(mesh.HandheldID(1), mesh.DroneID(1))
-	s.Run(time.Minute)
-	require.Empty(t, s.readBodies(1))
+// The only drone in reach has no receipt. It has seen the run of the lost disk.
+func TestMessageThatArrivesAgainIsFlaggedWhileItsMarksAreOutOfReach(t *testing.T) {
+	for _, request := range []Request{buildRequest("first", 1), {Content: Content{Body: []byte("first"), Urgent: true}, Recipients: []mesh.NodeID{mesh.HandheldID(1)}}} {
+		s := newSwarm(t, 1, 2, 2)
+		s.Run(time.Second)
+		s.Isolate(mesh.HandheldID(1))
+		s.waitForState(s.sendRequest(0, request), Stored)
+		s.ConnectAll()
+		s.Isolate(mesh.DroneID(1))
+		s.Run(10 * time.Second)
+		s.Isolate(mesh.HandheldID(1))
+		s.restartHandheld(1, virtual.NewDisk())
+		s.Isolate(mesh.HandheldID(1))
+		s.Run(time.Second)
+		s.Connect(mesh.HandheldID(1), mesh.DroneID(1))
+		s.Run(time.Minute)
+		require.Equal(t, []string{"first (maybe_repeat)"}, s.readBodies(1), "Urgent=%t", request.Urgent)
+	}
 }
 
-func TestKnownIssueMessageArrivesAgainIfASlowClockMakesItSeemRecent(t *testing.T) {
-	knownissue.Expect(t, "a recipient with a new disk does not check a message if its clock is slow by about that message's age")
+// A lost disk alone, or a lost drone alone, gives no reason to doubt a message.
+func TestMessageThatNoLostDiskCanHaveHadIsNotFlagged(t *testing.T) {
+	for _, isDiskLost := range []bool{false, true} {
+		s := newSwarm(t, 1, 3, 2)
+		s.Run(time.Second)
+		s.handhelds[1].Crash()
+		status := s.waitForState(s.sendText(0, "first", 1), Stored)
+		disk := virtual.NewDisk()
+		if !isDiskLost {
+			disk = nil
+			s.drones[status.Drones[0].Index()].Crash()
+		}
+		s.Run(time.Minute)
+		s.restartHandheld(1, disk)
+		s.waitUntilIdle()
+		require.Equal(t, []string{"first"}, s.readBodies(1), "isDiskLost=%t", isDiskLost)
+	}
+}
+
+func TestMessageThatArrivesAgainIsFlaggedIfASlowClockMakesItSeemRecent(t *testing.T) {
 	s := newSwarm(t, 1, 2, 2)
 	startedAt := s.Now()
 	s.deliverWithout(mesh.HandheldID(0))
 	node := restartNode(s.handhelds[1].Node, virtual.NewDisk())
-	node.Process.SetSkew(startedAt-s.Now()-maxClockLead/2, 0)
+	node.Process.SetSkew(startedAt-s.Now()-time.Second, 0)
 	s.handhelds[1] = s.startHandheld(node)
 	s.ConnectAll()
 	s.waitUntilIdle()
-	require.Empty(t, s.readBodies(1))
+	require.Equal(t, []string{"first (maybe_repeat)"}, s.readBodies(1))
 }
 
-func TestKnownIssueNewDiskOvertakesMessagesThatAreOutOfReach(t *testing.T) {
-	knownissue.Expect(t, "the messages of a sender with a new disk overtake its stored ones behind a partition")
-	s := newSwarm(t, 1, 3, 2)
-	s.Isolate(mesh.HandheldID(1))
-	for _, drone := range s.waitForState(s.sendText(0, "first", 1), Stored).Drones {
-		s.Isolate(drone)
+func TestMessageThatANewDiskHasOvertakenIsLate(t *testing.T) {
+	forEachLostDisk(t, func(t *testing.T, captureDisk func(*testHandheld) *virtual.Disk) {
+		for restartCount := range 4 {
+			s := newSwarm(t, 1, 4, 2)
+			s.Run(time.Second)
+			disk := captureDisk(s.handhelds[0])
+			for range restartCount {
+				s.restartHandheld(0, nil)
+				s.Run(time.Second)
+			}
+			s.storeOutOfReach(1)
+			s.restartHandheld(0, disk)
+			s.sendText(0, "second", 1)
+			s.connectThroughOtherDrones()
+			s.ConnectAll()
+			s.waitUntilIdle()
+			s.waitForState(s.sendText(0, "third", 1), Delivered)
+			require.Equal(t, []string{"second", "0 (late)", "third"}, s.readBodies(1), "restartCount %d", restartCount)
+		}
+	})
+}
+
+func TestNewDiskWhoseCounterNoDroneRaisesIsInOrder(t *testing.T) {
+	s := newSwarm(t, 1, 2, 2)
+	for range 3 {
+		s.restartHandheld(0, nil)
+	}
+	s.waitForState(s.sendText(0, "first", 1), Delivered)
+	s.waitUntilIdle()
+	for index := range s.drones {
+		s.restartDrone(index, virtual.NewDisk())
 	}
 	s.restartHandheld(0, virtual.NewDisk())
-	s.Connect(mesh.HandheldID(1), s.handhelds[0].Network.GetDroneLinks()[0].Peer.ID)
-	s.sendText(0, "second", 1)
-	s.Run(time.Minute)
-	s.ConnectAll()
-	s.waitUntilIdle()
+	s.waitForState(s.sendText(0, "second", 1), Delivered)
+	require.EqualValues(t, 1, s.handhelds[0].Environment.Run.Counter)
 	require.Equal(t, []string{"first", "second"}, s.readBodies(1))
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/identity"
 	"github.com/vuhara/swarmnet/internal/net/transfer"
 	"github.com/vuhara/swarmnet/internal/protocol/custody"
+	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/virtual"
 )
@@ -123,6 +124,7 @@ func (s *swarm) startHandheld(node *harness.Node) *testHandheld {
 	id := node.Environment.Self.ID
 	keyring, err := s.mission.NewKeyring(id)
 	require.NoError(s.t, err)
+	store.StartRun(node.Environment, node.Store)
 	endpoint, err := NewEndpoint(EndpointConfig{Environment: node.Environment, Network: floodingNetwork{node.Network, id, s}, Keyring: keyring, Store: node.Store, Tuning: s.tuning})
 	require.NoError(s.t, err)
 	endpoint.SetRepeatBuilder(func(original Status) []byte { return buildRepeatedMayday().BuildRepeatBody(original.ID) })
@@ -222,6 +224,12 @@ func (s *swarm) waitUntil(description string, condition func() bool) {
 	require.True(s.t, s.RunUntil(90*time.Second, condition), "timeout while waiting until %s", description)
 }
 
+// waitForRun waits until a handheld that has just started submits ordinary messages without delay.
+func (s *swarm) waitForRun(index int) {
+	s.t.Helper()
+	s.waitUntil("the run is settled", s.handhelds[index].sender.runs.isRunSettled)
+}
+
 func (s *swarm) waitForState(id ID, state State) Status {
 	s.t.Helper()
 	s.waitUntil(fmt.Sprintf("%s is %s", id, state), func() bool { return s.getStatus(id).State == state })
@@ -245,9 +253,14 @@ func (s *swarm) waitUntilIdle() {
 	}
 }
 
+// readBodies returns the body of each inbox entry, followed by its flag in parentheses if it has one.
 func (s *swarm) readBodies(index int) (bodies []string) {
 	for _, delivery := range s.handhelds[index].ReadInbox(0, 1<<20) {
-		bodies = append(bodies, string(delivery.Body))
+		body := string(delivery.Body)
+		if delivery.Flag != "" {
+			body += " (" + string(delivery.Flag) + ")"
+		}
+		bodies = append(bodies, body)
 	}
 	return bodies
 }

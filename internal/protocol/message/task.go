@@ -16,6 +16,7 @@ type payload interface {
 	getEnvelope() *envelope
 	// getPredecessor returns the zero ID if the recipient is known to have every earlier message.
 	getPredecessor() ID
+	getOffer() offer
 	// finish cancels the task. If it is not delivered, its recipient is revoked.
 	finish(isDelivered bool)
 }
@@ -38,7 +39,8 @@ type task struct {
 }
 
 func (t *task) getSummary() summary {
-	return summary{recipient: t.recipient, id: t.id, predecessor: t.payload.getPredecessor(), sizeBytes: t.sizeBytes, isUrgent: t.isUrgent, isMayday: t.isMayday}
+	return summary{recipient: t.recipient, id: t.id, predecessor: t.payload.getPredecessor(), sizeBytes: t.sizeBytes, isUrgent: t.isUrgent, isMayday: t.isMayday,
+		offer: t.payload.getOffer()}
 }
 
 // hasPriority reports whether the retries of t go before others.
@@ -140,7 +142,7 @@ func (t *task) transmitMessage(isUrgent bool) {
 	target, e := t.destination, t.payload.getEnvelope()
 	if e != nil {
 		target.Counters["message_transmissions"]++
-		target.sendDatagram(target.id, isUrgent, e.appendForRecipient(target.beginDatagram(kindDeliver), target.id))
+		target.sendDatagram(target.id, isUrgent, t.payload.getOffer().appendTo(e.appendForRecipient(target.beginDatagram(kindDeliver), target.id)))
 	}
 	t.recordAttempt()
 }

@@ -5,6 +5,8 @@
 // sender that this recipient is not known to have, and the recipient delivers it only after that
 // predecessor. A drone takes a message only if its predecessors are stored, delivered or on that drone, so
 // every message in custody can be delivered without its sender.
+//
+// Deletion rests on another: a holder gives up a message only for a receipt that names it. See span.
 package message
 
 import (
@@ -143,6 +145,16 @@ type Status struct {
 	RepeatState    State          // of this message's repeat while that is undelivered, and otherwise empty
 }
 
+// Flag says why an inbox entry is beside the ordered list. The entries without one are in their senders' order, and each has another ID.
+type Flag string
+
+// The flags.
+const (
+	FlagLate        Flag = "late"         // the list may already have later messages of its sender
+	FlagEarly       Flag = "early"        // an earlier message of its sender is missing
+	FlagMaybeRepeat Flag = "maybe_repeat" // a disk that this handheld has lost may have had it
+)
+
 // Delivery is a message in the recipient's inbox.
 type Delivery struct {
 	// Cursor ascends in inbox order, is not contiguous, and is below 2^53.
@@ -151,7 +163,10 @@ type Delivery struct {
 	Content
 	SentAt     time.Time // by the sender's clock
 	ReceivedAt time.Time
+	Flag       Flag
+	// WasEarly marks the second entry of a message, with which it joins the list. The first has FlagEarly.
+	WasEarly bool
 
-	previousCursor uint64 // of the entry before it; 0 if there is none or it is unknown
-	run            slowRun
+	previousCursor uint64   // of the entry before it; 0 if there is none or it is unknown
+	senderRun      mesh.Run // not stored
 }

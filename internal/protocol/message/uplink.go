@@ -84,7 +84,7 @@ func (s *sender) setSubmissionState(m *outgoing, state submissionState) {
 // Only the next message of a stream waits in the queue, so the streams take turns.
 func (s *sender) advanceSubmission(m *outgoing) {
 	switch {
-	case m.state != Queued || len(m.recipients) == 0 || s.outbox.blockedLanes[m.lane]:
+	case m.state != Queued || len(m.recipients) == 0:
 	case m.submissionState == submissionInFlight:
 		s.startSubmitTimer(m)
 	case m.submissionState == submissionHeld && len(m.listPredecessors()) == 0:
@@ -134,6 +134,10 @@ func (s *sender) submitWaiting() {
 		for queue.waiting.Len() > 0 {
 			m := queue.waiting.Front().Value.(*outgoing)
 			if (!m.isSmallAndUrgent() || queue.load >= queue.maxLoad+1) && !queue.isOpen(&s.uplink.timer) {
+				break
+			}
+			if !m.isUrgent && !s.runs.isRunSettled() {
+				s.timers.ScheduleWithin(&s.uplink.timer, mesh.TickInterval)
 				break
 			}
 			if !m.isUrgent && !s.acquireToken() {

@@ -28,7 +28,7 @@ func TestTransientWriteErrorDeletesNoHistory(t *testing.T) {
 func TestRefusedMarksAreWrittenAgainWhileALossIsStillShown(t *testing.T) {
 	const loss = "stored records were lost"
 	f := newMarkFixture()
-	f.raiseMark(buildReceipt(0, 7))
+	f.raiseMark(buildMark(0, 7))
 	f.store = refusingStore{f.node.Store}
 	f.rewriteAfterFault("the disk is full; " + loss)
 	f.writeDirtyPages()

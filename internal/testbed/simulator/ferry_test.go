@@ -123,7 +123,8 @@ func TestMessagesCrossAPartitionWithoutGPS(t *testing.T) {
 	t.Parallel()
 	parsed, err := scenario.Load(shuttleScenario)
 	require.NoError(t, err)
-	startFixture(t, Config{Scenario: parsed, WrapNavigator: RemoveFix}).requireFerryService()
+	crossedCount, copyCount := startFixture(t, Config{Scenario: parsed, WrapNavigator: RemoveFix}).requireTimelyCrossings()
+	require.LessOrEqual(t, copyCount, 3*crossedCount) // signal levels choose more ferries than flight plans do
 }
 
 func TestKnownIssueMessageMissesAFerryWithoutGPS(t *testing.T) {

@@ -124,7 +124,7 @@ func (s *Swarm) checkInboxesAreDistinct() {
 		}
 		isPresent := map[message.ID]bool{}
 		for _, delivery := range current.handheld.Messages.ReadInbox(0, math.MaxInt) {
-			if isPresent[delivery.ID] {
+			if isPresent[delivery.ID] && !delivery.WasEarly {
 				s.addError("the inbox of %s has %s twice", current.id, delivery.ID)
 			}
 			isPresent[delivery.ID] = true

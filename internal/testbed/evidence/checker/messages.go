@@ -4,34 +4,35 @@ import (
 	"slices"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/history"
 )
 
-func (c *checker) checkMessage(message *history.Message) {
-	if message.Sender == 0 {
-		c.addViolation(P3, "%s was acknowledged or delivered but never submitted", message.ID)
+func (c *checker) checkMessage(sent *history.Message) {
+	if sent.Sender == 0 {
+		c.addViolation(P3, "%s was acknowledged or delivered but never submitted", sent.ID)
 		return
 	}
-	recipients := slices.Sorted(slices.Values(message.Recipients))
-	for _, delivery := range message.Deliveries {
+	recipients := slices.Sorted(slices.Values(sent.Recipients))
+	for _, delivery := range sent.Deliveries {
 		if _, isRecipient := slices.BinarySearch(recipients, delivery.Recipient); !isRecipient {
-			c.addViolation(P3, "%s to %v was delivered to %s", message.ID, message.Recipients, delivery.Recipient)
+			c.addViolation(P3, "%s to %v was delivered to %s", sent.ID, sent.Recipients, delivery.Recipient)
 		}
-		if delivery.Sender != message.Sender || delivery.Digest != message.Digest {
+		if delivery.Sender != sent.Sender || delivery.Digest != sent.Digest {
 			c.addViolation(P3, "%s from %s with digest %s was delivered with sender %s and digest %s",
-				message.ID, message.Sender, message.Digest, delivery.Sender, delivery.Digest)
+				sent.ID, sent.Sender, sent.Digest, delivery.Sender, delivery.Digest)
 		}
 	}
-	if message.AcknowledgedAt == history.Never {
+	if sent.AcknowledgedAt == history.Never {
 		return
 	}
-	c.checkCopies(P3, message.ID, message.Drones, message.AcknowledgedAt, message.Copies)
-	if c.SafetyOnly || c.timeline.IsLostYoung(message) {
+	c.checkCopies(P3, sent.ID, sent.Drones, sent.AcknowledgedAt, sent.Copies)
+	if c.SafetyOnly || c.timeline.IsLostYoung(sent) {
 		return
 	}
-	for _, recipient := range c.timeline.ListMissedRecipients(message) {
+	for _, recipient := range c.timeline.ListMissedRecipients(sent) {
 		c.addViolation(P3, "%s was acknowledged at %v by %v and never delivered to %s",
-			message.ID, message.AcknowledgedAt.Duration(), message.Drones, recipient)
+			sent.ID, sent.AcknowledgedAt.Duration(), sent.Drones, recipient)
 	}
 }
 
@@ -42,27 +43,76 @@ type stream struct {
 	senderGeneration  int32
 }
 
-// checkInboxes requires that each message arrives once per disk of its recipient, and that first
-// arrivals follow the send order, also across the loss of that disk.
+// checkInboxes requires that each message arrives once per disk of its recipient, and that first arrivals without a flag follow the
+// send order, also across the loss of that disk. An early message arrives a second time, to take its place in that order.
 func (c *checker) checkInboxes() {
 	latestByStream := map[stream]*history.Message{}
 	for _, delivery := range c.index.Deliveries {
-		message, recipient := delivery.Message, delivery.Recipient
-		if message.Sender == 0 {
+		sent, recipient, previous := delivery.Message, delivery.Recipient, delivery.Previous
+		if sent.Sender == 0 {
 			continue
 		}
-		if previous := delivery.Previous; previous != nil {
+		c.checkFlag(delivery)
+		joinsList := delivery.WasEarly && previous != nil && previous.Flag == string(message.FlagEarly)
+		if previous != nil && !joinsList {
 			if c.timeline.GetDiskGeneration(recipient, previous.Time) == c.timeline.GetDiskGeneration(recipient, delivery.Time) {
-				c.addViolation(P3, "%s was delivered to %s again at %v", message.ID, recipient, delivery.Time.Duration())
+				c.addViolation(P3, "%s was delivered to %s again at %v", sent.ID, recipient, delivery.Time.Duration())
 			}
 			continue
 		}
-		key := stream{message.Sender, recipient, int32(c.timeline.GetDiskGeneration(message.Sender, message.SubmittedAt))}
-		if latest := latestByStream[key]; latest == nil || latest.SendOrder < message.SendOrder {
-			latestByStream[key] = message
+		if delivery.Flag != "" || joinsList && previous.Previous != nil {
+			continue
+		}
+		key := stream{sent.Sender, recipient, int32(c.timeline.GetDiskGeneration(sent.Sender, sent.SubmittedAt))}
+		if latest := latestByStream[key]; latest == nil || latest.SendOrder < sent.SendOrder {
+			latestByStream[key] = sent
 		} else {
 			c.addViolation(P3, "%s was delivered to %s at %v, after the later message %s of the same sender",
-				message.ID, recipient, delivery.Time.Duration(), latest.ID)
+				sent.ID, recipient, delivery.Time.Duration(), latest.ID)
 		}
 	}
+}
+
+// checkFlag requires a cause for each flag, so that none can excuse a wrong order or a duplicate.
+func (c *checker) checkFlag(delivery *history.Delivery) {
+	if delivery.Flag == "" {
+		return
+	}
+	sent, recipient := delivery.Message, delivery.Recipient
+	hasLostDisk := func(handheld mesh.NodeID) bool { return c.timeline.GetDiskGeneration(handheld, delivery.Time) > 0 }
+	var hasCause bool
+	switch message.Flag(delivery.Flag) {
+	case message.FlagMaybeRepeat:
+		hasCause = hasLostDisk(recipient)
+	case message.FlagLate:
+		hasCause = hasLostDisk(recipient) || hasLostDisk(sent.Sender)
+	case message.FlagEarly:
+		hasCause = hasLostDisk(recipient) || c.lacksEarlierMessage(sent, recipient, delivery.Time)
+		c.checkEarlyIsListed(sent, recipient)
+	}
+	if !hasCause {
+		c.addViolation(P3, "%s was delivered to %s at %v with the flag %q, for which there is no cause", sent.ID, recipient, delivery.Time.Duration(), delivery.Flag)
+	}
+}
+
+// checkEarlyIsListed requires that the ordered list has sent in the end, unless it cannot have its predecessors.
+func (c *checker) checkEarlyIsListed(sent *history.Message, recipient mesh.NodeID) {
+	hasLostDisk := c.timeline.GetDiskGeneration(recipient, history.Never)+c.timeline.GetDiskGeneration(sent.Sender, history.Never) > 0
+	if !c.SafetyOnly && !hasLostDisk && !c.timeline.IsDownAtEnd(recipient) && !isListed(sent, recipient, history.Never) && !c.lacksEarlierMessage(sent, recipient, history.Never) {
+		c.addViolation(P3, "%s was delivered to %s early, and never joined the ordered list", sent.ID, recipient)
+	}
+}
+
+// lacksEarlierMessage reports whether, before the time at, the ordered list of recipient lacked a message that the sender of sent had sent it earlier.
+func (c *checker) lacksEarlierMessage(sent *history.Message, recipient mesh.NodeID, at history.Micros) bool {
+	return slices.ContainsFunc(c.index.Messages, func(other *history.Message) bool {
+		return other.Sender == sent.Sender && other.SendOrder < sent.SendOrder && slices.Contains(other.Recipients, recipient) && !isListed(other, recipient, at)
+	})
+}
+
+// isListed reports whether sent had an entry without a flag in the inbox of recipient before the time at.
+func isListed(sent *history.Message, recipient mesh.NodeID, at history.Micros) bool {
+	return slices.ContainsFunc(sent.Deliveries, func(delivery *history.Delivery) bool {
+		return delivery.Recipient == recipient && delivery.Flag == "" && delivery.Time < at
+	})
 }

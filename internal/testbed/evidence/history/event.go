@@ -66,7 +66,9 @@ type Event struct {
 	Digest     string        `json:"digest,omitempty"` // of a message's body, or of a job's outcome
 	Urgent     *bool         `json:"urgent,omitempty"`
 	Mayday     bool          `json:"mayday,omitempty"`
-	Cursor     uint64        `json:"cursor,omitempty"` // index of a delivered message in the inbox
+	Cursor     uint64        `json:"cursor,omitempty"`    // index of a delivered message in the inbox
+	Flag       string        `json:"flag,omitempty"`      // of a delivery beside the ordered list
+	WasEarly   bool          `json:"was_early,omitempty"` // of the delivery with which an early one joins the list
 
 	Attachment string `json:"attachment,omitempty"`
 	// Attachments holds the thumbnail and the crops of a submitted report. Its SizeBytes includes them.

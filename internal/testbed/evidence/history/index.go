@@ -144,6 +144,8 @@ type Delivery struct {
 	Digest            string
 	Time              Micros
 	IsFinding         bool // a survivor report at a command post
+	WasEarly          bool
+	Flag              string
 }
 
 // Attachment is everything that is recorded about one attachment. A time is Never without its event.
@@ -261,7 +263,8 @@ func (x *Index) addMessageEvent(event Event) bool {
 			record.AcknowledgedAt, record.Drones = event.Time, event.Drones
 		}
 	default:
-		delivery := &Delivery{Message: record, Recipient: event.Handheld, Sender: event.Sender, Digest: event.Digest, Time: event.Time, IsFinding: event.Report}
+		delivery := &Delivery{Message: record, Recipient: event.Handheld, Sender: event.Sender, Digest: event.Digest, Time: event.Time, IsFinding: event.Report,
+			Flag: event.Flag, WasEarly: event.WasEarly}
 		record.addDelivery(delivery)
 		x.Deliveries = append(x.Deliveries, delivery)
 	}

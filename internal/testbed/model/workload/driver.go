@@ -264,10 +264,10 @@ func (d *Driver) ObserveSent(status message.Status) {
 
 // ObserveDelivery records an entry of the handheld's inbox.
 func (d *Driver) ObserveDelivery(delivery message.Delivery) {
-	isFinding := d.isCommandPost && delivery.ContentType == client.ContentTypeSurvivor
+	isFinding := d.isCommandPost && delivery.ContentType == client.ContentTypeSurvivor && !delivery.WasEarly
 	d.recordEvent(history.Event{
 		Kind: history.MessageDelivered, Message: delivery.ID.String(), Sender: delivery.ID.Sender.ID,
-		Digest: getDigest(delivery.Body), Cursor: delivery.Cursor, Report: isFinding,
+		Digest: getDigest(delivery.Body), Cursor: delivery.Cursor, Report: isFinding, Flag: string(delivery.Flag), WasEarly: delivery.WasEarly,
 	}, d.Now())
 	if isFinding {
 		d.openFinding(delivery)

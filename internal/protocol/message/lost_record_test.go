@@ -2,6 +2,7 @@ package message
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,7 +10,6 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/store"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
 )
 
@@ -24,20 +24,34 @@ func (s *swarm) restartWithoutRecords(ids ...ID) {
 	s.handhelds[0] = s.startHandheld(node)
 }
 
-// connectSenderFirst lets handheld 0 reach the other handhelds for 30 s before the drones' deliveries do.
-func (s *swarm) connectSenderFirst() {
-	s.ConnectAll()
-	s.Filter = func(d harness.Datagram) bool {
-		return !d.Origin.ID.IsDrone() || d.Destination.IsDrone() || d.Destination == mesh.HandheldID(0)
+// restartWithoutContent restarts handheld 0 with a log that has only the progress record of each of ids.
+func (s *swarm) restartWithoutContent(ids ...ID) {
+	for _, id := range ids {
+		s.handhelds[0].Store.Write(nil, store.Operation{Key: formatKey(sentPrefix, id.Sequence), Delete: true})
 	}
-	s.Run(30 * time.Second)
-	s.Filter = nil
-	s.waitUntilIdle()
+	s.restartWithoutRecords()
+}
+
+// requireEachOnce requires that handheld 1 has an entry for each of bodies, and that those without a flag are in order.
+func (s *swarm) requireEachOnce(bodies []string) {
+	s.t.Helper()
+	var shown []string
+	listedIndex := -1
+	for _, delivery := range s.handhelds[1].ReadInbox(0, 1000) {
+		if !delivery.WasEarly {
+			shown = append(shown, string(delivery.Body))
+		}
+		if index := slices.Index(bodies, string(delivery.Body)); delivery.Flag == "" {
+			require.Greater(s.t, index, listedIndex, s.readBodies(1))
+			listedIndex = index
+		}
+	}
+	require.ElementsMatch(s.t, bodies, shown)
 }
 
 func TestStoredMessageSurvivesTheLossOfBothOutboxRecords(t *testing.T) {
 	for lostMask := range uint64(16) {
-		for _, restartDelay := range []time.Duration{0, time.Second, 10 * time.Second} {
+		for _, isSenderFirst := range []bool{false, true} {
 			s := newSwarm(t, lostMask, 3, 2)
 			s.Isolate(mesh.HandheldID(1))
 			bodies, last := s.sendNumbered(0, 1, 5)
@@ -50,18 +64,31 @@ func TestStoredMessageSurvivesTheLossOfBothOutboxRecords(t *testing.T) {
 			}
 			s.restartWithoutRecords(lostIDs...)
 			s.sendText(0, "after the restart", 1)
-			if restartDelay > 0 {
-				s.Run(restartDelay)
-				s.restartHandheld(0, nil)
+			bodies = append(bodies, "after the restart")
+			if isSenderFirst {
+				s.connectSenderFirst()
+				s.requireEachOnce(bodies)
+			} else {
+				s.ConnectAll()
+				s.waitUntilIdle()
+				require.Equal(t, bodies, s.readBodies(1), "lostMask %b", lostMask)
 			}
-			s.connectSenderFirst()
-			require.Equal(t, append(bodies, "after the restart"), s.readBodies(1), "lostMask %b, restartDelay %v", lostMask, restartDelay)
 		}
 	}
 }
 
-// The first bit of the drones' report is that of handheld 1, whereas the first recipient of the recovered message is handheld 2.
-func TestReceiptOfAnotherRecipientDoesNotFinishARecoveredMessage(t *testing.T) {
+// connectSenderFirst lets handheld 0 reach the other handhelds for 30 s before the drones' deliveries do.
+func (s *swarm) connectSenderFirst() {
+	s.ConnectAll()
+	s.Filter = func(d harness.Datagram) bool {
+		return !d.Origin.ID.IsDrone() || d.Destination.IsDrone() || d.Destination == mesh.HandheldID(0)
+	}
+	s.Run(30 * time.Second)
+	s.Filter = nil
+	s.waitUntilIdle()
+}
+
+func TestReceiptOfAnotherRecipientDoesNotDeleteAMessageWithoutRecords(t *testing.T) {
 	s := newSwarm(t, 1, 3, 3)
 	s.Isolate(mesh.HandheldID(1))
 	s.Isolate(mesh.HandheldID(2))
@@ -75,7 +102,7 @@ func TestReceiptOfAnotherRecipientDoesNotFinishARecoveredMessage(t *testing.T) {
 	s.Run(time.Minute)
 	require.Equal(t, []string{"first"}, s.readBodies(1))
 	s.connectSenderFirst()
-	require.Equal(t, []string{"first", "second"}, s.readBodies(2))
+	require.Equal(t, []string{"second", "first (late)"}, s.readBodies(2))
 }
 
 func TestBacklogDoesNotDisplaceAMessageWithoutRecords(t *testing.T) {
@@ -95,10 +122,10 @@ func TestBacklogDoesNotDisplaceAMessageWithoutRecords(t *testing.T) {
 	require.Less(t, len(storedIDs), len(bodies))
 	s.restartWithoutRecords(storedIDs...)
 	s.connectSenderFirst()
-	require.Equal(t, bodies, s.readBodies(1))
+	s.requireEachOnce(bodies)
 }
 
-func TestMaydayDoesNotWaitForTheCopySearch(t *testing.T) {
+func TestMaydayDoesNotWaitForAMessageWithoutRecords(t *testing.T) {
 	s := newSwarm(t, 1, 3, 3)
 	s.Isolate(mesh.HandheldID(1))
 	_, last := s.sendNumbered(0, 1, 2)
@@ -109,37 +136,6 @@ func TestMaydayDoesNotWaitForTheCopySearch(t *testing.T) {
 	s.sendRequest(0, request)
 	s.Run(500 * time.Millisecond)
 	require.NotEmpty(t, s.handhelds[2].ReadInbox(0, 1))
-}
-
-func TestMessageWithoutRecordsIsNotDisplacedWhileItsDronesAreUnreachable(t *testing.T) {
-	s := newSwarm(t, 1, 4, 2)
-	s.Isolate(mesh.HandheldID(1))
-	bodies, last := s.sendNumbered(0, 1, 2)
-	s.waitForState(last, Stored)
-	s.restartWithoutRecords(ID{last.Sender, 1})
-	for _, index := range s.listHolders(ID{last.Sender, 1}) {
-		s.Isolate(mesh.DroneID(index))
-	}
-	s.Run(30 * time.Second)
-	s.connectSenderFirst()
-	require.Equal(t, bodies, s.readBodies(1))
-}
-
-func TestLocalMessagesDoNotWaitForTheCopySearch(t *testing.T) {
-	for _, isLocalPathBroken := range []bool{false, true} {
-		s := newSwarm(t, 1, 4, 2)
-		bodies, ids := s.storeOutOfReach(2)
-		s.restartWithoutRecords(ids[0])
-		s.Filter = func(d harness.Datagram) bool { return !isLocalPathBroken || d.Origin.ID != d.Destination }
-		s.sendText(0, "team", 0, 1)
-		local := s.sendMayday(0, 0)
-		s.Run(time.Second)
-		require.Equal(t, !isLocalPathBroken, s.getStatus(local).State == Delivered)
-		s.connectThroughOtherDrones()
-		s.connectSenderFirst()
-		require.Equal(t, []string{"team", "mayday"}, s.readBodies(0))
-		require.Equal(t, append(bodies, "team"), s.readBodies(1))
-	}
 }
 
 // storeOutOfReach stores messageCount messages for the absent handheld 1, and then isolates their drones.
@@ -162,25 +158,12 @@ func (s *swarm) connectThroughOtherDrones() {
 	s.Run(30 * time.Second)
 }
 
-func TestQueuedMessageWaitsForUnreachablePredecessorsWithoutRecords(t *testing.T) {
-	for intactCount := range 3 {
-		s := newSwarm(t, 1, 4, 2)
-		bodies, ids := s.storeOutOfReach(3)
-		s.sendText(0, "queued", 1)
-		s.restartWithoutRecords(ids[intactCount:]...)
-		s.connectThroughOtherDrones()
-		s.restartHandheld(0, nil)
-		s.Run(30 * time.Second)
-		s.connectSenderFirst()
-		require.Equal(t, append(bodies, "queued"), s.readBodies(1), "intactCount %d", intactCount)
-	}
-}
-
 func TestMaydayBehindAnUnreachableMessageWithoutContentIsRepeated(t *testing.T) {
 	s := newSwarm(t, 1, 4, 2)
 	_, ids := s.storeOutOfReach(2)
-	s.restartWithoutRecords(ids[0])
-	s.connectThroughOtherDrones()
+	s.restartWithoutContent(ids[0])
+	s.Connect(mesh.DroneID(2), mesh.HandheldID(0))
+	s.Connect(mesh.DroneID(2), mesh.HandheldID(1))
 	request := buildRequest("mayday", 1)
 	request.Urgent, request.BuildRepeatBody = true, func(ID) []byte { return []byte("repeat") }
 	s.sendRequest(0, request)
@@ -189,8 +172,7 @@ func TestMaydayBehindAnUnreachableMessageWithoutContentIsRepeated(t *testing.T) 
 }
 
 // The record of the second message lies between the two records of the first, so this takes two separate losses.
-func TestKnownIssueMessageWithoutRecordsIsDisplacedByOneQueuedBeforeItWasStored(t *testing.T) {
-	knownissue.Expect(t, "no surviving record shows that the lost message was stored, and its drones are unreachable")
+func TestMessageWithoutRecordsIsLateBehindOneQueuedBeforeItWasStored(t *testing.T) {
 	s := newSwarm(t, 1, 4, 2)
 	s.storeOutOfReach(0)
 	s.Connect(mesh.HandheldID(0), mesh.DroneID(0))
@@ -201,17 +183,16 @@ func TestKnownIssueMessageWithoutRecordsIsDisplacedByOneQueuedBeforeItWasStored(
 		}
 		return getKind(d) != kindSubmit || submissionCount == 1
 	}
-	bodies, last := s.sendNumbered(0, 1, 2)
+	_, last := s.sendNumbered(0, 1, 2)
 	first := s.waitForState(ID{last.Sender, 1}, Stored).ID
 	s.Isolate(mesh.HandheldID(0))
 	s.Filter = nil
 	s.restartWithoutRecords(first)
 	s.connectThroughOtherDrones()
 	s.connectSenderFirst()
-	require.Equal(t, bodies, s.readBodies(1))
+	require.Equal(t, []string{"message 1", "message 0 (late)"}, s.readBodies(1))
 }
 
-// Waiting here for the denial of every drone would fix the known issue above.
 func TestLostQueuedMessageBlocksNothingWhileADroneIsMissing(t *testing.T) {
 	s := newSwarm(t, 1, 4, 2)
 	s.storeOutOfReach(0)
@@ -231,16 +212,18 @@ func TestMaydayOfAnEarlierRunIsRepeatedBehindAMessageWithoutContent(t *testing.T
 		}
 		mayday := s.waitForState(s.sendRequest(0, buildRepeatedMayday(1)), state).ID
 		s.Isolate(mesh.HandheldID(0))
-		s.restartWithoutRecords(ids[0])
+		s.restartWithoutContent(ids[0])
 		for range 2 {
-			s.connectThroughOtherDrones()
+			s.Connect(mesh.DroneID(2), mesh.HandheldID(0))
+			s.Connect(mesh.DroneID(2), mesh.HandheldID(1))
+			s.Run(3 * time.Second)
 			require.Equal(t, []string{"repeat of " + mayday.String()}, s.readBodies(1), "state %s", state)
 			s.restartHandheld(0, nil)
 		}
 	}
 }
 
-func TestRecoveredMessageIsNotReportedDeliveredWhileARecipientLacksIt(t *testing.T) {
+func TestMessageWithoutRecordsIsNotReportedDeliveredWhileARecipientLacksIt(t *testing.T) {
 	s := newSwarm(t, 1, 3, 3)
 	s.Isolate(mesh.HandheldID(1))
 	s.Isolate(mesh.HandheldID(2))
@@ -253,7 +236,7 @@ func TestRecoveredMessageIsNotReportedDeliveredWhileARecipientLacksIt(t *testing
 	s.Run(time.Second)
 	require.NotContains(t, s.handhelds[0].states[lostID], Delivered)
 	_, err := s.handhelds[0].ReadStatus(lostID.String())
-	require.ErrorIs(t, err, store.ErrCorrupt)
+	require.ErrorIs(t, err, store.ErrNotFound)
 	s.connectSenderFirst()
 	require.Equal(t, []string{"first"}, s.readBodies(2))
 }

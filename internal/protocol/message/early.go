@@ -1,0 +1,94 @@
+package message
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/store"
+)
+
+// blockedTimeout bounds how long a missing message hides the later ones of its stream. It counts only while there is coverage.
+//
+// The recipient then takes them with FlagEarly. It cannot tell a lost predecessor from one behind a partition, so each also
+// joins the ordered list later, from the recipient's own disk. See journal/exact-receipts.md.
+const blockedTimeout = 30 * time.Second
+
+// isEarly reports whether current may be taken although the list lacks its predecessor.
+//
+// A drone that has the receipt of an early entry omits it as a predecessor, so the one in the envelope counts too.
+func (r *receiver) isEarly(current *arrival) bool {
+	return r.inbox.early.Has(current.predecessor) || r.inbox.early.Has(current.sealedPredecessor) ||
+		current.blockedTime >= blockedTimeout && !r.inbox.hasPassed(current.predecessor)
+}
+
+// isNext reports whether current waits for no other message.
+func (r *receiver) isNext(current *arrival) bool {
+	return r.inbox.hasPassed(current.predecessor) || r.isEarly(current)
+}
+
+// advanceBlockedTimes adds elapsed to the arrivals whose predecessor no holder offers, and considers again all that may have stopped waiting.
+func (r *receiver) advanceBlockedTimes(elapsed time.Duration) {
+	var due []mesh.NodeID
+	for sender, arrivals := range r.arrivals.bySender.All() {
+		for _, current := range arrivals {
+			if r.hasCoverage() && !r.isNext(current) && r.arrivals.findArrival(current.predecessor) == nil {
+				current.blockedTime += elapsed
+			}
+			if r.isNext(current) && (current.isReceived || current.blockedTime >= blockedTimeout) {
+				due = append(due, sender.ID)
+			}
+		}
+	}
+	for handheld := range r.inbox.earlyByHandheld.All() {
+		due = append(due, handheld)
+	}
+	for _, handheld := range slices.Compact(due) {
+		r.acceptBuffered(handheld)
+	}
+}
+
+// listEarlyEntries adds to the list the early entries from handheld whose predecessor it has. If next is about to join the list, it also adds
+// those that the author of next sent before it, and reports whether none of them is left.
+func (r *receiver) listEarlyEntries(handheld mesh.NodeID, next *arrival) (isComplete bool) {
+	var budget scanBudget
+	for index := 0; index < len(r.inbox.earlyByHandheld.Get(handheld)); {
+		entry := r.inbox.earlyByHandheld.Get(handheld)[index]
+		precedesNext := next != nil && entry.senderPhone == next.delivery.SenderPhone && entry.getPosition().compare(next.delivery.getPosition()) < 0
+		switch {
+		case !precedesNext && (next != nil || !r.inbox.hasPassed(entry.predecessor)):
+			index++
+		case !r.listEarlyEntry(entry, precedesNext && next.isUrgent, &budget):
+			return false
+		}
+	}
+	return true
+}
+
+// listEarlyEntry releases entry, unless it has to wait for the disk. It adds no entry if the early one is deleted or damaged, or the list has passed it.
+func (r *receiver) listEarlyEntry(entry *earlyEntry, isUrgent bool, budget *scanBudget) (isReleased bool) {
+	key := formatKey(deliveryPrefix, entry.cursor)
+	if entry.cursor > r.inbox.lastCursor {
+		r.inbox.callWhenDurable(func() { r.acceptBuffered(entry.id.Sender.ID) })
+		return false
+	}
+	value, err := r.inbox.store.Get(key)
+	record := store.Record{Key: key, Value: value}
+	if errors.Is(err, store.ErrUnreadable) || !budget.chargeRecord(record) {
+		return false
+	}
+	delivery, err := decodeDelivery(record)
+	delivery.Flag, delivery.WasEarly, delivery.senderRun = "", true, entry.run
+	// The early entry came after the latest one of the list, so its age is in no doubt.
+	if now := r.Clock.Now(); err == nil && !r.inbox.isBehindList(&delivery, provenance{now, true}) {
+		if !r.inbox.reserveSpace(len(value), isUrgent) && !r.inbox.chargeAllowances(&delivery, len(value)) {
+			return false
+		}
+		r.inbox.appendDelivery(delivery, false, nil)
+		r.inbox.advancePosition(&delivery, now)
+	}
+	r.inbox.takeMessage(entry.id, entry.id.Sequence-1, false)
+	r.inbox.releaseEarly(entry)
+	return true
+}

@@ -1,0 +1,140 @@
+package message
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/protocol/duplicate"
+	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
+	"github.com/vuhara/swarmnet/internal/testbed/simulator/virtual"
+)
+
+// newSplitStreamSwarm stores a first message on drones 0 and 1, and its successor on drones 2 and 3. The two pairs
+// and drone 4 are not linked to each other, the sender is destroyed, and the recipient is absent.
+func newSplitStreamSwarm(t *testing.T) *swarm {
+	s, sender := newSwarm(t, 1, 5, 2), mesh.HandheldID(0)
+	for index := range s.drones {
+		s.Isolate(mesh.DroneID(index))
+	}
+	for index, body := range []string{"first", "second"} {
+		s.Isolate(sender)
+		s.Connect(sender, mesh.DroneID(2*index))
+		s.Connect(mesh.DroneID(2*index), mesh.DroneID(2*index+1))
+		s.waitForState(s.sendText(0, body, 1), Stored)
+	}
+	s.handhelds[0].Crash()
+	return s
+}
+
+// deliverFirstAndLoseTheDisk lets the recipient get only the first message.
+func (s *swarm) deliverFirstAndLoseTheDisk() {
+	recipient := mesh.HandheldID(1)
+	s.Filter = func(d harness.Datagram) bool { return d.Destination != recipient || d.Origin.ID.Index() < 2 }
+	s.Connect(recipient, mesh.DroneID(0))
+	s.waitUntil("the first message is released", func() bool { return s.drones[0].GetHeldCount()+s.drones[1].GetHeldCount() == 0 })
+	s.Isolate(recipient)
+	s.restartHandheld(1, virtual.NewDisk())
+	s.Filter = nil
+}
+
+func TestMessageWhosePredecessorOnlyALostDiskHadIsEarly(t *testing.T) {
+	s := newSplitStreamSwarm(t)
+	s.deliverFirstAndLoseTheDisk()
+	s.restartDrone(0, virtual.NewDisk())
+	s.restartDrone(1, virtual.NewDisk())
+	s.ConnectAll()
+	s.waitUntilIdle()
+	require.Equal(t, []string{"second (early)"}, s.readBodies(1))
+}
+
+func TestMarkOfThePredecessorKeepsAMessageInOrder(t *testing.T) {
+	s := newSplitStreamSwarm(t)
+	s.deliverFirstAndLoseTheDisk()
+	s.ConnectAll()
+	s.waitUntilIdle()
+	require.Equal(t, []string{"second"}, s.readBodies(1))
+}
+
+func TestOnlyTimeWithCoverageMakesAMessageEarly(t *testing.T) {
+	s, recipient := newSplitStreamSwarm(t), mesh.HandheldID(1)
+	s.Connect(recipient, mesh.DroneID(2))
+	s.Run(blockedTimeout - 5*time.Second)
+	s.Isolate(recipient)
+	s.Run(arrivalTimeout / 2)
+	require.Empty(t, s.readBodies(1))
+	s.Connect(recipient, mesh.DroneID(2))
+	s.Run(15 * time.Second)
+	require.Equal(t, []string{"second (early)"}, s.readBodies(1))
+}
+
+// The receipts of the early messages reach every holder of the first before the recipient does.
+func TestEarlyMessagesJoinTheListAfterTheirPredecessor(t *testing.T) {
+	for seed := range uint64(12) {
+		s := newSwarm(t, seed, 4, 2)
+		_, ids := s.storeOutOfReach(1)
+		s.Connect(mesh.DroneID(2), mesh.DroneID(3))
+		s.Connect(mesh.DroneID(2), mesh.HandheldID(0))
+		s.Filter = func(d harness.Datagram) bool {
+			return d.Origin.ID != mesh.HandheldID(0) || d.Destination != mesh.HandheldID(1)
+		}
+		if seed%2 == 1 {
+			s.restartHandheld(0, nil)
+		}
+		bodies, last := s.sendNumbered(0, 1, 3)
+		s.Connect(mesh.DroneID(2), mesh.HandheldID(1))
+		s.waitForState(last, Delivered)
+		s.waitForState(s.sendText(0, "last", 1), Delivered)
+		expected := []string{"message 0 (early)", "message 1 (early)", "message 2 (early)", "last (early)"}
+		require.Equal(t, expected, s.readBodies(1))
+		s.Filter = func(d harness.Datagram) bool { return d.Destination != mesh.HandheldID(1) }
+		s.ConnectAll()
+		for _, holder := range []mesh.NodeID{mesh.DroneID(0), mesh.DroneID(1), mesh.HandheldID(0)} {
+			taken, _ := s.handhelds[1].inbox.streams[last.Sender].taken.findSpan(last.Sequence)
+			s.handhelds[1].receiver.queueReply(holder, buildReceipt(streamID{last.Sender, mesh.HandheldID(1)}, taken))
+		}
+		s.Run(time.Second)
+		require.Equal(t, Stored, s.getStatus(ids[0]).State)
+		require.Len(t, s.listHolders(ids[0]), 2)
+
+		s.Filter = nil
+		s.Run(time.Duration(seed) * 500 * time.Millisecond)
+		s.restartHandheld(1, nil)
+		s.waitForState(s.sendText(0, "new", 1), Delivered)
+		s.waitUntilIdle()
+		require.Equal(t, slices.Concat(expected, []string{"0"}, bodies, []string{"last", "new"}), s.readBodies(1), "seed %d", seed)
+		entries := s.handhelds[1].ReadInbox(0, 100)
+		require.Equal(t, []any{entries[0].ID, true, false}, []any{entries[5].ID, entries[5].WasEarly, entries[9].WasEarly})
+		require.Zero(t, s.handhelds[1].inbox.early.Len())
+	}
+}
+
+func TestEarlyMessageOutlastsARefusedWriteOfItsPlaceInTheList(t *testing.T) {
+	s := newSplitStreamSwarm(t)
+	s.Connect(mesh.HandheldID(1), mesh.DroneID(2))
+	s.Run(2 * blockedTimeout)
+	recipient := s.handhelds[1]
+	recipient.inbox.store = fullStore{recipient.Store}
+	s.ConnectAll()
+	s.Run(20 * time.Second)
+	require.Equal(t, []string{"second (early)"}, s.readBodies(1))
+	recipient.inbox.store = recipient.Store
+	s.waitUntilIdle()
+	require.Equal(t, []string{"second (early)", "first", "second"}, s.readBodies(1))
+}
+
+func TestHandheldWithADuplicateKeyGivesNoReceipt(t *testing.T) {
+	s := newSwarm(t, 1, 2, 2)
+	s.handhelds[1].Environment.SetFault(duplicate.FaultName, "two devices")
+	bodies, last := s.sendNumbered(0, 1, 3)
+	s.Run(time.Minute)
+	require.Equal(t, bodies, s.readBodies(1))
+	require.Equal(t, Stored, s.getStatus(last).State)
+	require.Contains(t, s.getStatus(last).Detail, "two devices run the key of h1")
+	s.restartHandheld(1, virtual.NewDisk()) // the other device
+	s.waitForState(last, Delivered)
+	require.Equal(t, bodies, s.readBodies(1))
+}

@@ -1,0 +1,229 @@
+package message
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/base/ordered"
+	"github.com/vuhara/swarmnet/internal/base/wire"
+	"github.com/vuhara/swarmnet/internal/store"
+)
+
+const (
+	// streamPrefix precedes an ID.Sender. The value is its streamState.
+	streamPrefix = "m/c/"
+	// positionPrefix precedes a person. The value is their listPosition.
+	positionPrefix = "m/f/"
+	// earlyPrefix precedes the ID of an earlyEntry.
+	earlyPrefix = "m/b/"
+	// maxEarlyEntries bounds inboxOrder.early. The oldest beyond it stays beside the list for good.
+	maxEarlyEntries = maxArrivals
+)
+
+// inboxOrder records which messages the inbox has taken, and how far its ordered list has come. It changes when a
+// message joins a batch, and is restored if that batch is refused.
+type inboxOrder struct {
+	streams   map[mesh.Peer]streamState
+	positions map[Phone]listPosition
+	early     ordered.Map[ID, *earlyEntry]
+	// earlyByHandheld holds the values of early in their senders' order.
+	earlyByHandheld ordered.Map[mesh.NodeID, []*earlyEntry]
+}
+
+type streamState struct {
+	taken spanSet // each of these messages has had an entry
+	// listed is the highest taken sequence number, apart from early entries. A message that names it or a lower one waits no longer.
+	listed uint64
+}
+
+// sendPosition is where a message stands among those of its sender.
+type sendPosition struct {
+	run      mesh.Run // zero for a message of formats 1 to 4
+	sequence uint64
+}
+
+// compare gives the send order, unless the sender has lost a disk and no peer has raised its counter.
+func (p sendPosition) compare(other sendPosition) int {
+	if p.run.Nonce == other.run.Nonce {
+		return cmp.Compare(p.sequence, other.sequence)
+	}
+	return cmp.Or(cmp.Compare(p.run.Counter, other.run.Counter), cmp.Compare(p.sequence, other.sequence))
+}
+
+// listPosition describes the latest message of one person that is in order.
+type listPosition struct {
+	sendPosition
+	createdBy, takenAt time.Duration // by this node's Clock; the start of this run for an older entry
+}
+
+// earlyEntry is a message that is beside the list, and joins it once its predecessor has.
+type earlyEntry struct {
+	id, predecessor ID
+	run             mesh.Run
+	senderPhone     string
+	cursor          uint64
+}
+
+func (e *earlyEntry) getPosition() sendPosition { return sendPosition{e.run, e.id.Sequence} }
+
+func (d *Delivery) getAuthor() Phone { return Phone{d.ID.Sender.ID, d.SenderPhone} }
+
+func (d *Delivery) getPosition() sendPosition { return sendPosition{d.senderRun, d.ID.Sequence} }
+
+func (b *inbox) loadOrder() {
+	b.streams, b.positions = map[mesh.Peer]streamState{}, map[Phone]listPosition{}
+	for record := range readResident(b.store, streamPrefix) {
+		reader := openRecord(record.Value)
+		sender, state := reader.Peer(), streamState{listed: reader.Uint(), taken: readSpanSet(reader)}
+		if len(state.taken) == 0 { // formats 1 to 4 have only a cursor
+			state.taken = spanSet{{0, state.listed}}
+		}
+		b.streams[sender] = state
+	}
+	for record := range readResident(b.store, positionPrefix) {
+		reader := openRecord(record.Value)
+		author, position := Phone{reader.Node(), reader.Text()}, sendPosition{reader.Run(), reader.Uint()}
+		b.positions[author] = listPosition{position, b.Clock.Now(), b.Clock.Now()}
+	}
+	for record := range readResident(b.store, earlyPrefix) {
+		reader := openRecord(record.Value)
+		id := readID(reader)
+		b.insertEarly(&earlyEntry{id, readPredecessor(reader, id), reader.Run(), reader.Text(), reader.Uint()})
+	}
+}
+
+// repairStream notes an entry that loadInbox has read, in case the record of its stream is damaged.
+func (b *inbox) repairStream(entry *Delivery) {
+	if state := b.streams[entry.ID.Sender]; !b.contains(entry.ID) {
+		state.taken = state.taken.addSpan(span{entry.ID.Sequence - 1, entry.ID.Sequence})
+		if entry.Flag != FlagEarly {
+			state.listed = max(state.listed, entry.ID.Sequence)
+		}
+		b.streams[entry.ID.Sender] = state
+	}
+}
+
+// contains reports whether the inbox has taken id, synced or not. The zero ID counts as taken.
+func (b *inbox) contains(id ID) bool {
+	return id.Sequence == 0 || b.streams[id.Sender].taken.contains(id.Sequence)
+}
+
+// hasPassed reports whether a message with the predecessor id may join the list. It holds for the zero ID.
+func (b *inbox) hasPassed(id ID) bool { return b.streams[id.Sender].listed >= id.Sequence }
+
+// isBehindList reports whether the list has, or may have, a later message of the author of delivery.
+//
+// A run with a lower counter is the earlier one, unless it is that of a new disk. origin then shows that delivery is the younger message.
+func (b *inbox) isBehindList(delivery *Delivery, origin provenance) bool {
+	latest, run := b.positions[delivery.getAuthor()], delivery.senderRun
+	switch {
+	case b.hasPassed(delivery.ID):
+		return true
+	case latest.run == mesh.Run{}:
+		return false
+	case run.Nonce == latest.run.Nonce:
+		return delivery.ID.Sequence < latest.sequence
+	}
+	return run.Counter <= latest.run.Counter && (!origin.isAgeExact || origin.createdBy <= latest.createdBy)
+}
+
+// takeMessage adds the span of id to its stream, in the next write. An early message leaves streamState.listed as it is.
+func (b *inbox) takeMessage(id ID, after uint64, isEarly bool) {
+	batch, state := b.getQueuedBatch(), b.streams[id.Sender]
+	if !batch.savedStreams.Has(id.Sender) {
+		batch.savedStreams.Set(id.Sender, state)
+		state.taken = slices.Clone(state.taken)
+	}
+	state.taken = state.taken.addSpan(span{after, id.Sequence})
+	if !isEarly {
+		state.listed = max(state.listed, id.Sequence)
+	}
+	b.streams[id.Sender] = state
+}
+
+// advancePosition makes delivery the latest message of its author, in the next write.
+func (b *inbox) advancePosition(delivery *Delivery, createdBy time.Duration) {
+	if batch, author := b.getQueuedBatch(), delivery.getAuthor(); delivery.senderRun != (mesh.Run{}) {
+		if !batch.savedPositions.Has(author) {
+			batch.savedPositions.Set(author, b.positions[author])
+		}
+		b.positions[author] = listPosition{delivery.getPosition(), createdBy, b.Clock.Now()}
+	}
+}
+
+// encodeOrder returns the records that batch changes. It must be the only batch that is not synced.
+func (b *inbox) encodeOrder(batch *inboxBatch) (operations []store.Operation) {
+	for sender := range batch.savedStreams.All() {
+		state := b.streams[sender]
+		operations = append(operations, store.Operation{Key: string(wire.Buffer(streamPrefix).Peer(sender)), Value: state.taken.appendTo(beginRecord().Peer(sender).Uint(state.listed))})
+	}
+	for author := range batch.savedPositions.All() {
+		position := b.positions[author]
+		key := wire.Buffer(positionPrefix).Node(author.Handheld).Text(author.Callsign)
+		operations = append(operations, store.Operation{Key: string(key), Value: beginRecord().Node(author.Handheld).Text(author.Callsign).Run(position.run).Uint(position.sequence)})
+	}
+	return operations
+}
+
+// restoreOrder takes back the changes of batch, which must be the latest one that has any. batch may be nil.
+func (b *inbox) restoreOrder(batch *inboxBatch) {
+	if batch == nil {
+		return
+	}
+	for sender, state := range batch.savedStreams.All() {
+		b.streams[sender] = state
+	}
+	for author, position := range batch.savedPositions.All() {
+		b.positions[author] = position
+	}
+	for _, toggled := range slices.Backward(batch.toggledEarly) {
+		if b.early.Has(toggled.id) {
+			b.deleteEarly(toggled)
+		} else {
+			b.insertEarly(toggled)
+		}
+	}
+}
+
+// holdEarly records, in the next write, that entry waits for its place in the list.
+func (b *inbox) holdEarly(entry *earlyEntry) {
+	for _, oldest := range b.early.All() {
+		if b.early.Len() < maxEarlyEntries {
+			break
+		}
+		b.releaseEarly(oldest)
+	}
+	b.insertEarly(entry)
+	value := appendPredecessor(appendID(beginRecord(), entry.id), entry.id, entry.predecessor).Run(entry.run).Text(entry.senderPhone).Uint(entry.cursor)
+	b.toggleEarly(entry, store.Operation{Value: value})
+}
+
+// releaseEarly is the inverse of holdEarly.
+func (b *inbox) releaseEarly(entry *earlyEntry) {
+	b.deleteEarly(entry)
+	b.toggleEarly(entry, store.Operation{Delete: true})
+}
+
+func (b *inbox) toggleEarly(entry *earlyEntry, operation store.Operation) {
+	batch := b.getQueuedBatch()
+	operation.Key = string(appendID(wire.Buffer(earlyPrefix), entry.id))
+	batch.operations, batch.toggledEarly = append(batch.operations, operation), append(batch.toggledEarly, entry)
+}
+
+func (b *inbox) insertEarly(entry *earlyEntry) {
+	entries := b.earlyByHandheld.Get(entry.id.Sender.ID)
+	index, _ := slices.BinarySearchFunc(entries, entry.getPosition(), func(a *earlyEntry, position sendPosition) int { return a.getPosition().compare(position) })
+	b.earlyByHandheld.Set(entry.id.Sender.ID, slices.Insert(entries, index, entry))
+	b.early.Set(entry.id, entry)
+}
+
+func (b *inbox) deleteEarly(entry *earlyEntry) {
+	b.early.Delete(entry.id)
+	if entries := deleteElement(b.earlyByHandheld.Get(entry.id.Sender.ID), 0, entry); len(entries) > 0 {
+		b.earlyByHandheld.Set(entry.id.Sender.ID, entries)
+	} else {
+		b.earlyByHandheld.Delete(entry.id.Sender.ID)
+	}
+}
