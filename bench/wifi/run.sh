@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Builds everything, runs systems on ns-3's 802.11 model and prints one line for each. See docs/wifi.md.
-# Usage, as root: run.sh [SEED [SYSTEM:JOB_RATE...]], where SYSTEM is swarmnet, tcp, udp, or model for udp
-# on the simulator's shared air
+# Usage, as root: run.sh [SEED [SYSTEM:JOB_RATE...]], where SYSTEM is swarmnet, tcp or udp
 set -euo pipefail
 root=$(cd "$(dirname "$0")/../.." && pwd)
 seed=${1:-1}
@@ -18,10 +17,8 @@ for run in "${runs[@]}"; do
 	flags=(--set "seed=$seed" --set "jobs.phases[0].per_s=$job_rate" --set "duration_s=${DURATION_S:-40}")
 	# The peer carries no messages, which favors it, and takes 5 ms for a job, as sha256sum does.
 	[[ $system == swarmnet ]] || flags+=(--set 'messages.phases=[]' --set 'drones[0].compute_factor=40')
-	[[ $system == model ]] || flags+=(--air "$root/bin/air")
-	[[ $system != model ]] || flags+=(--set radio.air.channels=2 --set radio.air.plan=per_band --set radio.air.phy=802.11a)
 	"$root/bin/peers" "${SCENARIO:-$root/bench/wifi/scenario.yaml}" --swarmnet "${SWARMNET:-$root/bin/swarmnet}" \
-		--jobs "${system/model/udp}" --setup 6s --drain 5s --out "$output_directory" "${flags[@]}" >/dev/null
+		--jobs "$system" --air "$root/bin/air" --setup 6s --drain 5s --out "$output_directory" "${flags[@]}" >/dev/null
 	jq -r --arg name "$system seed $seed, $job_rate/s" --argjson duration "${DURATION_S:-40}" '
 		def format_ms: if . == null then "inf" else round end;
 		def format_mbit: . * 8 / $duration / 1e4 | round / 100;

@@ -11,8 +11,6 @@ jobs: {phases: [{from_s: 0, per_s: 1}]}
 messages:
   recipients: {team: 0, nearby: 0.5, anywhere: 0.5, command_post: 0}
   phases: [{from_s: 0, per_s: 5}]
-# ns-3 takes only the signal levels from here. The other keys describe 802.11a to the simulator's shared air: the rate
-# falls from 54 to 18 Mbit/s at the edge of coverage, and a frame is retried until it arrives.
+# ns-3 takes only the signal levels from here.
 radio:
-  drone: {correlation_time_s: 13, rate_mbit: 54, edge_rate_fraction: 0.33, loss: 0}
-  handheld: {rate_mbit: 54, device_mbit: 54, edge_rate_fraction: 0.33, loss: 0}
+  drone: {correlation_time_s: 13}

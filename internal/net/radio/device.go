@@ -66,6 +66,9 @@ type Settings struct {
 	RateMask uint8
 	// Windows holds the contention windows by Category. A zero element selects the driver's default.
 	Windows [CategoryCount]ContentionWindow
+	// MinSignalDBm discards the weaker broadcasts of a node with which the radio has exchanged no unicast, as
+	// NL80211_MESHCONF_RSSI_THRESHOLD keeps a weak station from becoming a peer. Zero discards none.
+	MinSignalDBm int8
 	// IsMonitoring also delivers the unicasts for other nodes that the radio decodes.
 	IsMonitoring bool
 }

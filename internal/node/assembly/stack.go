@@ -25,10 +25,12 @@ type Config struct {
 	Environment *mesh.Environment
 	Keyring     *identity.Keyring
 	Radio       radio.Radio
-	Limits      radio.Limits
-	Navigator   geo.Navigator
-	Store       store.Store
-	Tuning      Tuning
+	// Devices are the Wi-Fi radios behind Radio that the node configures itself.
+	Devices   []radio.Device
+	Limits    radio.Limits
+	Navigator geo.Navigator
+	Store     store.Store
+	Tuning    Tuning
 	// Merge combines the parts of a split job on a drone. Nil selects that of the built-in kinds.
 	Merge job.MergeFunc
 }
@@ -50,6 +52,9 @@ type Stack struct {
 // NewStack builds the layers.
 func NewStack(config Config) (*Stack, error) {
 	if err := config.Tuning.Validate(); err != nil {
+		return nil, err
+	}
+	if err := configureDevices(config.Environment.Self.ID, config.Devices, config.Tuning.WiFi); err != nil {
 		return nil, err
 	}
 	links, err := link.New(link.Config{

@@ -19,6 +19,7 @@ import (
 // Tuning is the `tuning` key of a scenario or a configuration file. The zero value is the default.
 type Tuning struct {
 	Link       link.Tuning       `yaml:"link"`
+	WiFi       WiFiTuning        `yaml:"wifi"`
 	Route      route.Tuning      `yaml:"route"`
 	Job        job.Tuning        `yaml:"job"`
 	Custody    custody.Tuning    `yaml:"custody"`
@@ -40,6 +41,7 @@ func (t Tuning) Validate() error {
 func (t Tuning) ValidateForField() error {
 	isSetByKey := map[string]bool{
 		"link.disable_stall_tolerance": t.Link.DisableStallTolerance,
+		"wifi":                         t.WiFi != WiFiTuning{},
 		"link.disable_parity":          t.Link.DisableParity,
 		"link.disable_grants":          t.Link.DisableGrants,
 		"route.predict.mode":           cmp.Or(t.Route.Predict.Mode, predict.ModeFused) != predict.ModeFused,

@@ -38,6 +38,9 @@ func (s *Swarm) Apply(event scenario.Event, targets ...mesh.NodeID) {
 		for _, current := range s.shards {
 			current.model.Inject(fault)
 		}
+		for _, current := range s.air {
+			current.model.Inject(fault)
+		}
 		return
 	}
 	for _, target := range s.getMachines(targets) {

@@ -12,7 +12,7 @@ import (
 
 // faultyRadio applies Swarm.FilterPacket, Swarm.InjectPacket and a drone's gray faults to the packets that a port delivers.
 type faultyRadio struct {
-	*channel.Port
+	channel.Endpoint
 	node *node
 }
 
@@ -28,10 +28,10 @@ func (r faultyRadio) Poll(receive func(radio.Packet)) {
 	}
 	filter := r.node.machine.shard.swarm.FilterPacket
 	if filter == nil {
-		r.Port.Poll(receive)
+		r.Endpoint.Poll(receive)
 		return
 	}
-	r.Port.Poll(func(packet radio.Packet) {
+	r.Endpoint.Poll(func(packet radio.Packet) {
 		if filter(r.node.id, packet) {
 			receive(packet)
 		}

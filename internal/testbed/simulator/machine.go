@@ -59,7 +59,7 @@ type node struct {
 	// operationAt is when driver is next due. The copy saves cache misses in every tick.
 	operationAt time.Duration
 	// port is nil while the node is down.
-	port *channel.Port
+	port channel.Endpoint
 	// The traffic of port that chargeTick has counted.
 	chargedPackets, chargedBytes uint64
 	pastTraffic                  channel.Statistics // of earlier ports
@@ -164,10 +164,10 @@ func (n *node) startStack() error {
 	if err != nil {
 		return err
 	}
-	n.port, n.chargedPackets, n.chargedBytes = owner.shaper.NewPort(n.id), 0, 0
+	n.port, n.chargedPackets, n.chargedBytes = owner.newPort(n.id), 0, 0
 	config := assembly.Config{
 		Environment: process.NewEnvironment(n.id, owner.counters), Keyring: keyring, Radio: faultyRadio{n.port, n}, Limits: swarm.Scenario.GetLimits(),
-		Navigator: swarm.Model.Trace.NewNavigator(n.id, owner.Now), Store: n.machine.log, Tuning: swarm.tuning,
+		Navigator: swarm.Model.Trace.NewNavigator(n.id, owner.Now), Devices: n.port.ListDevices(), Store: n.machine.log, Tuning: swarm.tuning,
 	}
 	config.Environment.Processor = &n.machine.processor.load
 	n.environment = config.Environment

@@ -20,6 +20,7 @@ type shard struct {
 	index    int
 	model    *channel.Model
 	shaper   *channel.Shaper
+	air      airMail
 	plan     *workload.Plan
 	inputs   workload.Inputs
 	counters mesh.Counters
@@ -80,6 +81,7 @@ func (x *shardIndexes) getIndex(id mesh.NodeID) int32 {
 
 func (s *shard) runTick() {
 	s.acceptPackets()
+	s.acceptDeliveries()
 	for _, current := range s.machines {
 		current.process.RunDeferred()
 	}
@@ -89,9 +91,7 @@ func (s *shard) runTick() {
 	}
 	sent := &s.mail[s.swarm.tickCount%2]
 	sent.data = sent.data[:0]
-	if s.swarm.air == nil {
-		s.shaper.Release(s.Now()+mesh.TickInterval, s.postTransmission)
-	}
+	s.shaper.Release(s.Now()+mesh.TickInterval, s.postTransmission)
 	s.serveOwnProcessors()
 }
 
@@ -110,16 +110,6 @@ func (s *shard) postTransmission(transmission *channel.Transmission) {
 	}
 }
 
-// shareAir lets the packets of all shards compete for the channels, between two ticks.
-func (s *Swarm) shareAir() {
-	until := s.getTraceTime() + mesh.TickInterval
-	for _, current := range s.shards {
-		current.shaper.Release(until, s.air.Submit)
-	}
-	s.air.Release(until, s.shards[0].postTransmission)
-	s.shards[0].counters["air_queue_drops"] = s.air.DropCount
-}
-
 // acceptPackets takes the packets of the previous tick, in the order of the sending shards.
 func (s *shard) acceptPackets() {
 	parity := 1 - s.swarm.tickCount%2
@@ -127,7 +117,7 @@ func (s *shard) acceptPackets() {
 		for word := s.mail[parity].senders[wordIndex].Swap(0); word != 0; word &= word - 1 {
 			sent := &s.swarm.shards[64*wordIndex+bits.TrailingZeros64(word)].mail[parity]
 			for _, packet := range sent.outbox[s.index] {
-				if port := s.swarm.getNode(packet.receiver).port; port != nil {
+				if port, isOn := s.swarm.getNode(packet.receiver).port.(*channel.Port); isOn {
 					port.Accept(&channel.Transmission{
 						Source: packet.source, Departure: packet.departure, ControlBytes: packet.controlBytes, Data: sent.data[packet.start:packet.end],
 					})

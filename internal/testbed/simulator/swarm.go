@@ -67,7 +67,7 @@ type Swarm struct {
 	scheduler         virtual.Scheduler // runs faults between ticks
 	tuning            assembly.Tuning
 	mission           *identity.Mission
-	air               *channel.Air // nil if links do not interfere
+	air, activeAir    []*airChannel // empty without the Wi-Fi model; activeAir is scratch space of advanceAir
 	scans             *scans
 	workers           *parallel.Pool
 	shards            []*shard
@@ -97,7 +97,6 @@ func NewSwarm(config Config) (*Swarm, error) {
 		return nil, err
 	}
 	s.Model = channel.NewModel(s.Scenario, flights)
-	s.air = channel.NewAir(s.Model)
 	s.mission, err = identity.GenerateMission(s.Scenario.Seed, workload.ListDevices(s.Scenario, flights.GetPosition))
 	if err != nil {
 		return nil, err
@@ -110,6 +109,7 @@ func NewSwarm(config Config) (*Swarm, error) {
 		}
 	}
 	s.createMachines()
+	s.createAir()
 	s.workers = parallel.NewPool(min(s.WorkerCount, len(s.shards)))
 	runtime.AddCleanup(s, (*parallel.Pool).Close, s.workers)
 	startErrors := make([]error, len(s.shards))
@@ -155,7 +155,6 @@ func (s *Swarm) addShard(plan *workload.Plan) {
 		inputs: s.scans.newInputs(), counters: mesh.Counters{},
 	}
 	added.shaper = channel.NewShaper(added.model, added.Now)
-	added.shaper.Air = s.air
 	s.shards = append(s.shards, added)
 }
 
@@ -259,7 +258,7 @@ func (s *Swarm) runTick() {
 		})
 	}
 	if s.air != nil {
-		s.shareAir()
+		s.advanceAir()
 	}
 	s.serveSharedProcessors()
 	if s.scheduler.IsDue(s.getTraceTime()) {
@@ -303,6 +302,9 @@ func (s *Swarm) recordEvent(event history.Event) {
 func (s *Swarm) StartLoad() {
 	s.pollUntil(scenario.WarmUpLimit, s.IsReady)
 	s.loadStart, s.isLoadStarted = s.getTraceTime(), true
+	for _, current := range s.air {
+		current.Measure(s.loadStart, s.loadStart+s.Scenario.DurationS.Duration())
+	}
 	s.workers.Run(len(s.shards), func(index int) {
 		for _, current := range s.shards[index].machines {
 			if current.nodes[0].handheld != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/history"
 	"github.com/vuhara/swarmnet/internal/testbed/model/synthetic"
+	"github.com/vuhara/swarmnet/internal/testbed/model/wifi/hardware"
 )
 
 const (
@@ -135,6 +136,9 @@ func (c *checker) getMinUploadTime(sizeBytes int) time.Duration {
 	jobs, mbit := &c.Paced.Jobs, c.Paced.Radio.Handheld.DeviceMbit
 	if len(jobs.Images) > 0 {
 		return 0
+	}
+	if c.Paced.HasWiFi() {
+		mbit = hardware.Rates[hardware.MCSCount-1].Mbit
 	}
 	if jobs.Compress {
 		sizeBytes = min(sizeBytes, synthetic.EstimateCodedBytes(sizeBytes, jobs.NoiseCounts))

@@ -6,6 +6,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/history"
 	"github.com/vuhara/swarmnet/internal/testbed/live/emulator"
+	"github.com/vuhara/swarmnet/internal/testbed/model/wifi"
 )
 
 // Sample is the state of one process at one time. Its totals count from the start of the process.
@@ -53,4 +54,6 @@ type HostRecord struct {
 	// that its Drones kept before are lost.
 	ReplacedAt history.Micros `json:"replaced_us,omitempty"`
 	Drones     []mesh.NodeID  `json:"drones"`
+	// Air describes the channels of the Wi-Fi model that this host ran.
+	Air []wifi.Statistics `json:"air,omitempty"`
 }

@@ -13,7 +13,7 @@ import (
 //go:embed report.html.tmpl
 var pageText string
 
-var pageTemplate = template.Must(template.New("report").Funcs(template.FuncMap{"layOutChart": layOutChart}).Parse(pageText))
+var pageTemplate = template.Must(template.New("report").Funcs(template.FuncMap{"layOutChart": layOutChart, "layOutBusyMap": layOutBusyMap}).Parse(pageText))
 
 // The plot area of a chart, in SVG units.
 const (

@@ -42,6 +42,7 @@ type Report struct {
 	Maydays             Maydays        `json:"maydays"`
 	Findings            Findings       `json:"findings"`
 	Links               Links          `json:"links"`
+	Air                 Air            `json:"air"`
 	Host                Host           `json:"host"`
 	Resources           Resources      `json:"resources"`
 	Faults              map[string]int `json:"faults"`   // occurrences by kind
@@ -55,6 +56,8 @@ type Run struct {
 	DurationS scenario.Seconds `json:"duration_s"`
 	Drones    int              `json:"drones"`
 	Handhelds int              `json:"handhelds"`
+	WidthM    Figure           `json:"width_m"`
+	HeightM   Figure           `json:"height_m"`
 }
 
 // builder holds what the sections of a report share.
@@ -83,7 +86,7 @@ func Build(input Input) *Report {
 	config.IsStable = func(record *history.Job) bool { return b.isStable[record] }
 	report := &Report{
 		Violations: checker.Check(input.Index, config), Warnings: []string{}, Faults: map[string]int{},
-		Run:  Run{b.scenario.Seed, b.scenario.DurationS, config.DroneCount, b.scenario.GetHandheldCount()},
+		Run:  Run{b.scenario.Seed, b.scenario.DurationS, config.DroneCount, b.scenario.GetHandheldCount(), Figure(b.scenario.Area.WidthM), Figure(b.scenario.Area.HeightM)},
 		Jobs: b.summarizeJobs(), Phases: b.summarizePhases(), Messages: b.summarizeMessages(), Links: b.summarizeLinks(),
 		Maydays: b.summarizeMaydays(), Findings: b.summarizeFindings(), Resources: b.summarizeResources(), Charts: b.buildCharts(),
 	}
@@ -91,6 +94,7 @@ func Build(input Input) *Report {
 		report.Faults[fault.FaultKind]++
 	}
 	b.summarizeHosts(report)
+	b.summarizeAir(report)
 	report.ViolationsByPromise, report.ViolationCount = checker.CountViolations(report.Violations)
 	return report
 }

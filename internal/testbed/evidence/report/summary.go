@@ -82,6 +82,7 @@ func (r *Report) getSections() (sections []section) {
 	add("links", "mean lifetime %v s, degree %v, control at most %s (%v B/s per drone), stale placements %s (%s with events), %d mid-job path breaks", links.MeanLifetimeS,
 		links.MeanDegree, links.MaxControlFraction.FormatPercent(), links.ControlBytesPerDroneS,
 		links.StalePlacementFraction.FormatPercent(), links.BrokenPlacementFraction.FormatPercent(), links.MidJobPathBreaks)
+	sections = append(sections, r.Air.getSections()...)
 	if host.CPUSeconds > 0 {
 		add("host", "%d cores, %v CPU s (%v cores per drone, %v for handhelds), drone RSS at most %v MB, emulator lag p99 %v ms, %s compute",
 			host.Cores, host.CPUSeconds, host.CoresPerDrone, host.HandheldCores, host.MaxDroneRSSMB, host.EmulatorLagP99MS, host.ComputeMode)

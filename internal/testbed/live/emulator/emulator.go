@@ -1,22 +1,22 @@
-// Package emulator runs the radio model of package channel on a process's own UDP socket, in real time.
+// Package emulator runs the radio models on a process's own UDP socket, in real time.
 //
-// There is no relay. The sending process queues a packet until it departs and sends it to the
-// processes of its receivers, which charge their own budgets, decide loss and add the delay.
+// The model of package channel needs no relay. The sending process queues a packet until it departs and sends it
+// to the processes of its receivers, which charge their own budgets, decide loss and add the delay. In the model
+// of package wifi, every packet passes through the process that runs the Air of its channel.
 package emulator
 
 import (
 	"errors"
+	"fmt"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
-	"github.com/vuhara/swarmnet/internal/net/radio"
 	"github.com/vuhara/swarmnet/internal/net/radio/udp"
 	"github.com/vuhara/swarmnet/internal/testbed/model/channel"
+	"github.com/vuhara/swarmnet/internal/testbed/model/wifi"
 )
-
-// ErrSharedAir refuses a scenario that only the simulator can run.
-var ErrSharedAir = errors.New("radio.air.channels needs swarmnet simulate: real processes share no carrier state")
 
 const (
 	// releaseLead is how early a packet leaves the process. It carries its departure time, so the
@@ -38,6 +38,8 @@ type Config struct {
 	Locate func(mesh.NodeID) netip.AddrPort
 	// Now returns the run time, on which all processes must agree.
 	Now func() time.Duration
+	// AirAddresses holds the socket address of the Air of each channel of the scenario's Wi-Fi profile.
+	AirAddresses []netip.AddrPort
 }
 
 // Statistics describes one or more processes.
@@ -64,16 +66,17 @@ type Emulator struct {
 	now         time.Duration
 	socket      *udp.Socket
 	shaper      *channel.Shaper
-	ports       map[mesh.NodeID]*channel.Port
-	portList    []*channel.Port
+	hub         *wifi.Hub // nil without the Wi-Fi model
+	ports       map[mesh.NodeID]channel.Endpoint
+	portList    []channel.Endpoint
 	lag         *lagMeter
 	receiveTime time.Duration
 
-	batchesByNode    map[mesh.NodeID]*batch
-	batchesByAddress map[netip.AddrPort]*batch
-	pendingBatches   []*batch
-	decoded          channel.Transmission
-	malformedCount   uint64
+	tuningTime time.Duration // of the next repetition
+
+	batcher
+	decoded        channel.Transmission
+	malformedCount uint64
 }
 
 // New binds the process's socket.
@@ -81,29 +84,30 @@ func New(config Config) (*Emulator, error) {
 	if len(config.Nodes) == 0 {
 		return nil, errors.New("emulator: Config.Nodes is empty")
 	}
-	if config.Model.Scenario.Radio.Air.Channels > 0 {
-		return nil, ErrSharedAir
+	if expected := len(config.Model.Scenario.GetWiFiProfile()); len(config.AirAddresses) != expected {
+		return nil, fmt.Errorf("emulator: radio.wifi.profile needs %d air processes, found %d", expected, len(config.AirAddresses))
 	}
 	socket, err := udp.Listen(config.Locate(config.Nodes[0]))
 	if err != nil {
 		return nil, err
 	}
-	e := &Emulator{
-		config: config, now: config.Now(), socket: socket, ports: map[mesh.NodeID]*channel.Port{},
-		batchesByNode: map[mesh.NodeID]*batch{}, batchesByAddress: map[netip.AddrPort]*batch{},
-	}
+	e := &Emulator{config: config, now: config.Now(), socket: socket, ports: map[mesh.NodeID]channel.Endpoint{}, batcher: newBatcher(config.Locate)}
 	e.lag = newLagMeter(e.now)
 	e.shaper = channel.NewShaper(config.Model, func() time.Duration { return e.now })
 	e.shaper.ObserveDelivery = e.lag.recordPacket
+	newPort := func(id mesh.NodeID) channel.Endpoint { return e.shaper.NewPort(id) }
+	if config.Model.Scenario.HasWiFi() {
+		newPort = e.connectToAir()
+	}
 	for _, id := range config.Nodes {
-		e.ports[id] = e.shaper.NewPort(id)
+		e.ports[id] = newPort(id)
 		e.portList = append(e.portList, e.ports[id])
 	}
 	return e, nil
 }
 
 // GetRadio returns the radio of a node of Config.Nodes.
-func (e *Emulator) GetRadio(id mesh.NodeID) radio.Radio { return e.ports[id] }
+func (e *Emulator) GetRadio(id mesh.NodeID) channel.Endpoint { return e.ports[id] }
 
 // GetAddress returns the address of the process's socket.
 func (e *Emulator) GetAddress() netip.AddrPort { return e.socket.GetAddress() }
@@ -153,7 +157,13 @@ func (e *Emulator) Receive() error {
 	return e.socket.Receive(e.acceptDatagram)
 }
 
-func (e *Emulator) acceptDatagram(_ netip.AddrPort, datagram []byte) {
+func (e *Emulator) acceptDatagram(source netip.AddrPort, datagram []byte) {
+	if e.hub != nil {
+		if channelIndex := slices.Index(e.config.AirAddresses, source); channelIndex < 0 || !e.hub.Accept(channelIndex, datagram) {
+			e.malformedCount++
+		}
+		return
+	}
 	for len(datagram) > 0 && datagram[0] != paddingByte {
 		var isValid bool
 		datagram, isValid = decodeFrame(datagram, &e.decoded)
@@ -166,7 +176,7 @@ func (e *Emulator) acceptDatagram(_ netip.AddrPort, datagram []byte) {
 			e.decoded.Departure = min(e.decoded.Departure, e.now+releaseLead+maxClockLead)
 		}
 		for _, receiver := range e.decoded.Receivers {
-			if port := e.ports[receiver]; port != nil {
+			if port, exists := e.ports[receiver].(*channel.Port); exists {
 				port.Accept(&e.decoded)
 			}
 		}
@@ -177,12 +187,11 @@ func (e *Emulator) acceptDatagram(_ netip.AddrPort, datagram []byte) {
 func (e *Emulator) Transmit() error {
 	e.readClock()
 	e.shaper.Release(e.now+releaseLead, e.batchTransmission)
-	for _, batch := range e.pendingBatches {
-		e.socket.Queue(batch.address, batch.data, udp.MaxDatagramBytes)
-		batch.data = batch.data[:0]
+	if e.hub != nil && e.now >= e.tuningTime {
+		e.tuningTime = e.now + tuningInterval
+		e.hub.RepeatTunings()
 	}
-	e.pendingBatches = e.pendingBatches[:0]
-	return e.socket.Flush()
+	return e.flushBatches(e.socket)
 }
 
 // batchTransmission writes one frame for each run of receivers that share a process.
@@ -196,23 +205,8 @@ func (e *Emulator) batchTransmission(transmission *channel.Transmission) {
 		for count < len(receivers) && receivers[count]-receivers[0] < maxReceiverSpan && e.getBatch(receivers[count]) == batch {
 			count++
 		}
-		if len(batch.data) == 0 {
-			e.pendingBatches = append(e.pendingBatches, batch)
-		}
+		e.reserveBytes(batch, frameHeaderBytes+len(transmission.Data))
 		batch.appendFrame(transmission, receivers[:count])
 		receivers = receivers[count:]
 	}
-}
-
-func (e *Emulator) getBatch(id mesh.NodeID) *batch {
-	result := e.batchesByNode[id]
-	if result == nil {
-		address := e.config.Locate(id)
-		result = e.batchesByAddress[address]
-		if result == nil {
-			result = &batch{address: address}
-		}
-		e.batchesByNode[id], e.batchesByAddress[address] = result, result
-	}
-	return result
 }

@@ -3,12 +3,10 @@ package emulator
 import (
 	"encoding/binary"
 	"math/bits"
-	"net/netip"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/net/radio"
-	"github.com/vuhara/swarmnet/internal/net/radio/udp"
 	"github.com/vuhara/swarmnet/internal/testbed/model/channel"
 )
 
@@ -30,17 +28,7 @@ const (
 	maxReceiverSpan  = 64
 )
 
-// batch holds the datagrams of one tick for one process. All but the last are padded to full size,
-// as segmentation offload requires.
-type batch struct {
-	address netip.AddrPort
-	data    []byte
-}
-
 func (b *batch) appendFrame(transmission *channel.Transmission, receivers []mesh.NodeID) {
-	if freeBytes := udp.MaxDatagramBytes - len(b.data)%udp.MaxDatagramBytes; freeBytes < frameHeaderBytes+len(transmission.Data) {
-		b.data = append(b.data, make([]byte, freeBytes)...)
-	}
 	var mask uint64
 	for _, receiver := range receivers {
 		mask |= 1 << (receiver - receivers[0])

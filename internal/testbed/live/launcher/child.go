@@ -22,12 +22,17 @@ import (
 // stopTimeout is how long the processes get to exit after their standard input closes.
 const stopTimeout = 10 * time.Second
 
+// subprocess is a running copy of the executable.
+type subprocess struct {
+	command *exec.Cmd // nil while no process exists
+	input   io.WriteCloser
+}
+
 // child is the process of one assignment, across its restarts.
 type child struct {
 	process.Assignment
-	command *exec.Cmd // nil while no process exists
-	input   io.WriteCloser
-	status  process.Status // the latest of the current process
+	subprocess
+	status process.Status // the latest of the current process
 	// isExitExpected is set once the launcher has asked the process to end.
 	isExitExpected bool
 	pauseCount     int
@@ -47,13 +52,13 @@ type notification struct {
 func (c *child) isRunning() bool { return c.command != nil && !c.isExitExpected }
 
 // sendSignal and sendValue ignore errors: they mean that the process has exited, which a notification reports.
-func (c *child) sendSignal(signal syscall.Signal) {
+func (c *subprocess) sendSignal(signal syscall.Signal) {
 	if c.command != nil {
 		_ = c.command.Process.Signal(signal)
 	}
 }
 
-func (c *child) sendValue(value any) {
+func (c *subprocess) sendValue(value any) {
 	if c.command != nil {
 		_ = json.NewEncoder(c.input).Encode(value)
 	}
@@ -81,8 +86,34 @@ func (l *launcher) getDataDirectory(c *child) string {
 	return filepath.Join(l.workDirectory, "data", c.GetName())
 }
 
-func (l *launcher) getLogFile(c *child) string {
-	return filepath.Join(l.OutputDirectory, logDirectory, c.GetName()+".log")
+func (l *launcher) getLogFile(processName string) string {
+	return filepath.Join(l.OutputDirectory, logDirectory, processName+".log")
+}
+
+// getCPUSeconds returns the user and system time of a process that has exited.
+func (c *subprocess) getCPUSeconds() float64 {
+	return (c.command.ProcessState.UserTime() + c.command.ProcessState.SystemTime()).Seconds()
+}
+
+// startSubprocess sets started to a new process, and returns its standard output.
+func (l *launcher) startSubprocess(started *subprocess, name string) (io.Reader, error) {
+	log, err := os.OpenFile(l.getLogFile(name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = log.Close() }()
+	command := exec.Command(l.Executable, process.Subcommand, name)
+	command.Stderr, command.SysProcAttr = log, newProcessAttributes()
+	input, inputErr := command.StdinPipe()
+	output, outputErr := command.StdoutPipe()
+	if err := errors.Join(inputErr, outputErr); err != nil {
+		return nil, err
+	}
+	if err := command.Start(); err != nil {
+		return nil, fmt.Errorf("start process %s: %w", name, err)
+	}
+	*started = subprocess{command, input}
+	return output, nil
 }
 
 func (l *launcher) startChild(c *child) error {
@@ -96,22 +127,12 @@ func (l *launcher) startChild(c *child) error {
 			return err
 		}
 	}
-	log, err := os.OpenFile(l.getLogFile(c), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	output, err := l.startSubprocess(&c.subprocess, c.GetName())
 	if err != nil {
 		return err
 	}
-	defer func() { _ = log.Close() }()
-	command := exec.Command(l.Executable, process.Subcommand, c.GetName())
-	command.Stderr, command.SysProcAttr = log, newProcessAttributes()
-	input, inputErr := command.StdinPipe()
-	output, outputErr := command.StdoutPipe()
-	if err := errors.Join(inputErr, outputErr); err != nil {
-		return err
-	}
-	if err := command.Start(); err != nil {
-		return fmt.Errorf("start process %s: %w", c.GetName(), err)
-	}
-	c.command, c.input, c.status, c.isExitExpected, c.pauseCount = command, input, process.Status{}, false, 0
+	command := c.command
+	c.status, c.isExitExpected, c.pauseCount = process.Status{}, false, 0
 	go func() {
 		for statuses := json.NewDecoder(output); ; {
 			var status process.Status
@@ -132,6 +153,9 @@ func (l *launcher) broadcastCommand(command process.Command) {
 	for _, child := range l.children {
 		child.sendValue(command)
 	}
+	for _, air := range l.airProcesses {
+		air.sendValue(command)
+	}
 }
 
 func (l *launcher) handleNotification(notification notification) {
@@ -151,10 +175,11 @@ func (l *launcher) handleNotification(notification notification) {
 
 func (l *launcher) handleExit(c *child) {
 	state := c.command.ProcessState
+	l.record.CPUSeconds += c.getCPUSeconds()
 	c.command = nil
-	l.record.CPUSeconds += (state.UserTime() + state.SystemTime()).Seconds()
+	l.turnOffRadios(c)
 	if state.ExitCode() > 0 {
-		l.addError("process %s failed at %.1f s: %s", c.GetName(), l.getLoadTime().Seconds(), readFailure(l.getLogFile(c)))
+		l.addError("process %s failed at %.1f s: %s", c.GetName(), l.getLoadTime().Seconds(), readFailure(l.getLogFile(c.GetName())))
 	} else if !c.isExitExpected {
 		l.addWarning("process %s was stopped from outside at %.1f s: %v", c.GetName(), l.getLoadTime().Seconds(), state)
 	}

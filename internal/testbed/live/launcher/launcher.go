@@ -17,7 +17,6 @@ import (
 	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/history"
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/report"
-	"github.com/vuhara/swarmnet/internal/testbed/live/emulator"
 	"github.com/vuhara/swarmnet/internal/testbed/live/process"
 	"github.com/vuhara/swarmnet/internal/testbed/model/scenario"
 	"github.com/vuhara/swarmnet/internal/testbed/model/trace"
@@ -71,14 +70,12 @@ type launcher struct {
 
 	faultLog, linkFaultLog, sampleLog *history.Writer
 	eventState
+	airState
 }
 
 // runSwarm prepares the output, starts the processes, calls operate once the load is about to start, and
 // stops them.
 func (l *launcher) runSwarm(ctx context.Context, operate func() error) (err error) {
-	if l.Scenario.Radio.Air.Channels > 0 {
-		return emulator.ErrSharedAir
-	}
 	defer func() {
 		l.stopChildren()
 		for index := len(l.closers) - 1; index >= 0; index-- {
@@ -86,6 +83,9 @@ func (l *launcher) runSwarm(ctx context.Context, operate func() error) (err erro
 		}
 	}()
 	if err := l.prepareRun(ctx); err != nil {
+		return err
+	}
+	if err := l.startAir(); err != nil {
 		return err
 	}
 	if err := l.waitUntil(ctx, func() bool { return l.getTraceTime() >= 0 }); err != nil {

@@ -86,7 +86,7 @@ func TestDrainWaitsForOpenWorkAndRecoveries(t *testing.T) {
 		"copies of a killed handheld": {func(l *launcher, c *child) { c.status.CopyCount, l.hasKilledHandhelds = 1, true }, false},
 		"one of several hosts":        {func(l *launcher, _ *child) { l.Cluster.Hosts = make([]string, 2) }, false},
 	} {
-		running := &child{command: &exec.Cmd{}, status: process.Status{Time: time.Hour}}
+		running := &child{subprocess: subprocess{command: &exec.Cmd{}}, status: process.Status{Time: time.Hour}}
 		l := &launcher{Config: Config{Scenario: parseScenario(t, "extends: demo")}, children: []*child{running}}
 		test.modify(l, running)
 		assert.Equal(t, test.expected, l.isDrained(), name)

@@ -52,6 +52,7 @@ func listProcesses(s *scenario.Scenario) (assignments []process.Assignment) {
 func (l *launcher) placeProcesses(ctx context.Context) (err error) {
 	assignments := listProcesses(l.Scenario)
 	hostIndexes := make([]int, len(assignments))
+	portCount := len(assignments) + len(l.Scenario.GetWiFiProfile())
 	var ports []uint16
 	addresses := []netip.Addr{loopback}
 	if len(l.Cluster.Hosts) > 0 {
@@ -62,9 +63,9 @@ func (l *launcher) placeProcesses(ctx context.Context) (err error) {
 		}
 	}
 	if basePort := l.Cluster.getBasePort(); basePort == 0 {
-		ports, err = l.reservePorts(len(assignments))
+		ports, err = l.reservePorts(portCount)
 	} else {
-		ports, err = listPorts(basePort, len(assignments))
+		ports, err = listPorts(basePort, portCount)
 		if l.Cluster.isMultiHost() {
 			l.clockAddress = netip.AddrPortFrom(addresses[0], basePort)
 		}
@@ -83,6 +84,9 @@ func (l *launcher) placeProcesses(ctx context.Context) (err error) {
 				l.record.Drones = append(l.record.Drones, assignments[index].First)
 			}
 		}
+	}
+	for _, port := range ports[len(assignments):portCount] {
+		l.spec.AirAddresses = append(l.spec.AirAddresses, netip.AddrPortFrom(addresses[0], port))
 	}
 	l.spec.Assignments, l.record.Address = assignments, addresses[l.Cluster.Index].String()
 	if l.Cluster.isMultiHost() && l.Cluster.Index == 0 {

@@ -71,6 +71,7 @@ func (s *Set) NewNodeConfig(id mesh.NodeID, keyring *identity.Keyring, nodeStore
 		Environment: s.config.Loop.NewEnvironment(id, s.config.Logger.With("node", id)),
 		Keyring:     keyring,
 		Radio:       s.Emulator.GetRadio(id),
+		Devices:     s.Emulator.GetRadio(id).ListDevices(),
 		Limits:      model.Scenario.GetLimits(),
 		Navigator:   model.Trace.NewNavigator(id, s.config.Emulator.Now),
 		Store:       nodeStore,

@@ -81,6 +81,9 @@ func Run(signalContext context.Context, input io.Reader, output io.Writer) (err 
 	now := time.Now()
 	p.startedAt = now.Sub(p.StartTime)
 	p.origin = now.Add(-p.startedAt)
+	if p.AirChannel != nil {
+		return p.runAir(commands, output)
+	}
 	p.ctx, p.stop = context.WithCancelCause(context.Background())
 	defer func() {
 		p.stop(nil)
@@ -133,7 +136,7 @@ func (p *process) assembleNodes() (err error) {
 	p.model = channel.NewModel(p.scenario, flightTrace)
 	p.nodeSet, err = nodeset.New(nodeset.Config{
 		Loop: p.loop, Logger: p.logger, Tuning: tuning, OnError: p.stopOnError,
-		Emulator: emulator.Config{Model: p.model, Nodes: nodes, Locate: p.locateNode, Now: p.getTraceTime},
+		Emulator: emulator.Config{Model: p.model, Nodes: nodes, Locate: p.locateNode, Now: p.getTraceTime, AirAddresses: p.AirAddresses},
 		BeforeTransmit: func() bool {
 			// The evidence of a tick reaches the kernel before its packets do, so no peer can have acted on
 			// something that a SIGKILL erases from the record.

@@ -53,6 +53,10 @@ func (a Assignment) GetName() string {
 type Spec struct {
 	Self        Assignment
 	Assignments []Assignment // of all processes on all hosts, in ascending node order
+	// AirAddresses holds the sockets of the air processes, by channel of the Wi-Fi profile. AirChannel makes this
+	// process the one of that index, which runs no node and writes one AirResult instead of Statuses.
+	AirAddresses []netip.AddrPort
+	AirChannel   *int
 
 	ScenarioFile, TraceDirectory, MissionDirectory, DataDirectory string
 	// ImagesFile holds a workload.ImageInputs in gob format. Empty selects generated images.

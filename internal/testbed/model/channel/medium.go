@@ -14,7 +14,6 @@ type Medium struct {
 	Model *Model
 
 	shaper            *Shaper
-	air               *Air         // nil if links do not interfere
 	drones, handhelds []mediumSlot // by node index
 }
 
@@ -25,10 +24,8 @@ type mediumSlot struct {
 
 // NewMedium returns a medium without radios. now returns the run time.
 func NewMedium(model *Model, now func() time.Duration) *Medium {
-	shaper := NewShaper(model, now)
-	shaper.Air = NewAir(model)
 	return &Medium{
-		Model: model, shaper: shaper, air: shaper.Air,
+		Model: model, shaper: NewShaper(model, now),
 		drones: make([]mediumSlot, model.Trace.DroneCount), handhelds: make([]mediumSlot, model.Trace.HandheldCount),
 	}
 }
@@ -92,10 +89,7 @@ func (m *Medium) GetStatistics() (statistics Statistics) {
 }
 
 func (m *Medium) propagatePackets() {
-	if now := m.shaper.now(); m.air != nil {
-		m.shaper.Release(now, m.air.Submit)
-		m.air.Release(now, m.deliverTransmission)
-	} else if m.shaper.outbound.isDue(now) {
+	if now := m.shaper.now(); m.shaper.outbound.isDue(now) {
 		m.shaper.Release(now, m.deliverTransmission)
 	}
 }

@@ -42,7 +42,7 @@ type Fault struct {
 func IsLinkFault(kind scenario.EventKind) bool {
 	switch kind {
 	case scenario.EventIsolate, scenario.EventLinkStorm, scenario.EventJam, scenario.EventPartition, scenario.EventHeal,
-		scenario.EventHandheldsOffline, scenario.EventLinkChange:
+		scenario.EventHandheldsOffline, scenario.EventLinkChange, scenario.EventRadar:
 		return true
 	}
 	return false
@@ -139,13 +139,17 @@ func (m *Model) IsLinkUpThroughout(a, b mesh.NodeID, from, to time.Duration) boo
 
 // getCondition evaluates a link of id. step must be the trace step of at.
 func (m *Model) getCondition(id mesh.NodeID, link *trace.Link, at time.Duration, step trace.Step) linkCondition {
-	condition := linkCondition{isUp: link.IsUp(step)}
-	isMesh := id.IsDrone() && link.Peer.IsDrone()
+	return m.applyFaults(linkCondition{isUp: link.IsUp(step)}, id, link.Peer, link, at)
+}
+
+// applyFaults adds the blockages and events to the condition of a pair. link may be nil in the Wi-Fi model.
+func (m *Model) applyFaults(condition linkCondition, id, peer mesh.NodeID, link *trace.Link, at time.Duration) linkCondition {
+	isMesh := id.IsDrone() && peer.IsDrone()
 	if !condition.isUp && !isMesh {
 		return condition
 	}
 	// The ends are ordered, so that both compute the same rounding errors.
-	a, b := min(id, link.Peer), max(id, link.Peer)
+	a, b := min(id, peer), max(id, peer)
 	if m.isBlocked(a, b, at) {
 		return linkCondition{}
 	}
@@ -214,10 +218,14 @@ func (m *Model) evaluateStorm(storm *injectedFault, a, b mesh.NodeID, link *trac
 	if noise.GetUniform(key) >= event.Fraction || at < flipTime || at >= flipTime+event.ForS.Duration() {
 		return false, false
 	}
+	distanceM := m.Trace.GetPosition(a, flipTime).Distance(m.Trace.GetPosition(b, flipTime))
+	if m.Scenario.HasWiFi() { // every profile links a pair at that distance, so there is none to raise
+		return distanceM <= wifiStormRangeM, false
+	}
 	if link.IsUp(m.Trace.GetStep(flipTime)) {
 		return true, false
 	}
-	return false, m.Trace.GetPosition(a, flipTime).Distance(m.Trace.GetPosition(b, flipTime)) <= trace.NearbyRangeFactor*m.Trace.Mesh.RangeM
+	return false, distanceM <= trace.NearbyRangeFactor*m.Trace.Mesh.RangeM
 }
 
 // doSegmentsIntersect counts a touch as an intersection, unless the segments are collinear.

@@ -64,7 +64,6 @@ type Port struct {
 	meshLinkCount        int
 	meshBand, accessBand band
 	reached              []*portLink // scratch space of Send
-	surveys              []survey    // by channel
 	randomKey            uint64
 	isClosed             bool
 	statistics           Statistics
@@ -201,8 +200,7 @@ func (p *Port) Send(destination radio.Address, data []byte, marking radio.Markin
 		if queued == nil || (linkDeparture-queued.Departure).Abs() > broadcastTolerance {
 			queued = p.shaper.enqueuePacket(p, linkDeparture, data, marking.ControlBytes)
 		}
-		queued.Receivers, queued.isBroadcast = append(queued.Receivers, link.history.Peer), isBroadcast
-		queued.Airtime = max(queued.Airtime, link.budget.getAirtime(len(data), link.slowdown))
+		queued.Receivers = append(queued.Receivers, link.history.Peer)
 	}
 }
 

@@ -15,9 +15,6 @@ type Transmission struct {
 	Departure    time.Duration
 	ControlBytes int
 	Data         []byte
-	// Airtime is that of the slowest link to a receiver. Only an Air needs it.
-	Airtime     time.Duration
-	isBroadcast bool
 }
 
 type queuedTransmission struct {
@@ -30,8 +27,6 @@ type queuedTransmission struct {
 type Shaper struct {
 	// ObserveDelivery, if not nil, receives the time at which each delivered packet was due.
 	ObserveDelivery func(due time.Duration)
-	// Air, if not nil, is the shared air to which the owner submits the transmissions. Ports survey it.
-	Air *Air
 
 	model            *Model
 	now              func() time.Duration
@@ -63,7 +58,7 @@ func (s *Shaper) Release(until time.Duration, emit func(*Transmission)) {
 func (s *Shaper) enqueuePacket(sender *Port, departure time.Duration, data []byte, controlBytes int) *queuedTransmission {
 	queued := s.transmissionPool.get()
 	queued.sender = sender
-	queued.Transmission = Transmission{sender.id, queued.Receivers[:0], departure, min(max(controlBytes, 0), len(data)), append(queued.Data[:0], data...), 0, false}
+	queued.Transmission = Transmission{sender.id, queued.Receivers[:0], departure, min(max(controlBytes, 0), len(data)), append(queued.Data[:0], data...)}
 	s.outbound.push(departure, queued)
 	return queued
 }

@@ -25,7 +25,6 @@ func newDefaultScenario() *Scenario {
 		Radio: Radio{
 			Drone:          DroneRadio{Channel: meshChannel, TotalMbit: 60, MeanLinkLifetimeS: 40},
 			Handheld:       HandheldRadio{Channel: accessChannel, DeviceMbit: 20},
-			Air:            Air{CarrierSenseFactor: 2, PHY: PHYIdeal, Plan: PlanPerDrone},
 			DiscloseLimits: true,
 		},
 		Host:      Host{Machines: 1, Slowdown: 1},

@@ -28,6 +28,7 @@ const (
 	EventClockSkew        EventKind = "clock_skew"
 	EventLinkChange       EventKind = "link_change"
 	EventGray             EventKind = "gray"
+	EventRadar            EventKind = "radar"
 )
 
 // GrayFault is a fault with which a drone runs on and reports no error. Package gray defines the effects.
@@ -103,6 +104,7 @@ var eventKeys = map[EventKind]keySet{
 	EventIsolate:          {[]string{"drone", "for_s"}, []string{"links"}},
 	EventLinkStorm:        {[]string{"fraction"}, []string{"window_s", "for_s"}},
 	EventJam:              {required: []string{"center", "radius_m", "loss", "for_s"}},
+	EventRadar:            {required: []string{"center", "radius_m", "for_s"}},
 	EventPartition:        {required: []string{"line"}},
 	EventHeal:             {},
 	EventHandheldsOffline: {required: []string{"group", "for_s"}},

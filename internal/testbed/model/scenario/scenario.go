@@ -233,30 +233,10 @@ type Radio struct {
 	Drone    DroneRadio    `yaml:"drone"`
 	Handheld HandheldRadio `yaml:"handheld"`
 	Direct   *DirectRadio  `yaml:"direct,omitempty"` // nil if handhelds do not hear each other
-	Air      Air           `yaml:"air"`
+	WiFi     WiFi          `yaml:"wifi,omitempty"`
 	// DiscloseLimits configures the nodes with the rates of Drone and Handheld.
 	DiscloseLimits bool `yaml:"disclose_limits"`
 }
-
-// Air makes the links of different nodes compete for channels. Only the simulator has it.
-type Air struct {
-	// Channels is zero in the reference radio model, whose links do not interfere.
-	Channels int `yaml:"channels"`
-	// CarrierSenseFactor is the distance at which senders defer to each other, relative to range_m.
-	CarrierSenseFactor float64 `yaml:"carrier_sense_factor"`
-	// PHY selects what a frame costs besides its bytes.
-	PHY string `yaml:"phy"`
-	// Plan selects how the drones' radios get their channels.
-	Plan string `yaml:"plan"`
-}
-
-// The values of Air.PHY and Air.Plan.
-const (
-	PHYIdeal     = "ideal"     // a frame costs only its bytes
-	PHY80211a    = "802.11a"   // and its preamble, back-off and acknowledgement; broadcasts are sent at 6 Mbit/s
-	PlanPerDrone = "per_drone" // each radio transmits on the least used channel, and every node receives on all
-	PlanPerBand  = "per_band"  // one mesh and one access channel for the whole swarm, which ordinary radios can do
-)
 
 // Channel holds the parameters that mesh links and access links both have.
 type Channel struct {
@@ -274,6 +254,8 @@ type Channel struct {
 	// CorrelationTimeS is the time constant of the shadowing. Zero selects, for mesh links, the value
 	// that gives MeanLinkLifetimeS, and for access links the value of the mesh links.
 	CorrelationTimeS Seconds `yaml:"correlation_time_s"`
+	// HasNoHysteresis makes a link come up and go down at a margin of 0. Only GetLinkChannels sets it.
+	HasNoHysteresis bool `yaml:"-"`
 }
 
 // DroneRadio describes mesh links, between two drones.
@@ -294,7 +276,7 @@ type DirectRadio HandheldRadio
 
 // GetLimits returns the rates that nodes are configured with: the true ones, or field mode's default.
 func (s *Scenario) GetLimits() radio.Limits {
-	if !s.Radio.DiscloseLimits {
+	if !s.Radio.DiscloseLimits || s.HasWiFi() {
 		return radio.Limits{}
 	}
 	return s.GetRadioRates()

@@ -124,12 +124,7 @@ func (s *Scenario) validateValues() error {
 	requireRange(v, "radio.drone.total_mbit", s.Radio.Drone.TotalMbit, 0.001, 100_000)
 	requireRange(v, "radio.drone.mean_link_lifetime_s", s.Radio.Drone.MeanLinkLifetimeS, 0.25, 1e9)
 	requireRange(v, "radio.handheld.device_mbit", s.Radio.Handheld.DeviceMbit, 0.001, 100_000)
-	requireRange(v, "radio.air.channels", v.Radio.Air.Channels, 0, 1000)
-	requireRange(v, "radio.air.carrier_sense_factor", v.Radio.Air.CarrierSenseFactor, 1, 100)
-	requireOneOf(v, "radio.air.phy", v.Radio.Air.PHY, PHYIdeal, PHY80211a)
-	requireOneOf(v, "radio.air.plan", v.Radio.Air.Plan, PlanPerDrone, PlanPerBand)
-	v.requireCondition(v.Radio.Air.Plan != PlanPerBand || v.Radio.Air.Channels == 2, "radio.air.plan", "per_band needs channels: 2, found %d", v.Radio.Air.Channels)
-	v.requireCondition(v.Radio.Air.PHY != PHY80211a || v.Radio.Air.Channels > 0, "radio.air.phy", "802.11a needs channels of at least 1")
+	v.validateWiFi()
 	v.validateEvents()
 	return v.err
 }

@@ -28,8 +28,8 @@ func Generate(s *scenario.Scenario) (*Trace, error) {
 	length := History + launchAllowance + scenario.WarmUpLimit + s.DurationS.Duration() + s.DrainS.Duration()
 	t := &Trace{Header: Header{
 		Version: formatVersion, Seed: s.Seed, DroneCount: s.GetDroneCount(), HandheldCount: s.GetHandheldCount(),
-		Mesh: s.Radio.Drone.Channel, Access: s.Radio.Handheld.Channel,
 	}}
+	t.Mesh, t.Access = s.GetLinkChannels()
 	t.StepCount = min(int(length/StepDuration), maxStepCount, maxNodeSteps/(t.DroneCount+t.HandheldCount))
 	for i := range s.Drones {
 		if group := &s.Drones[i]; group.Pattern != scenario.PatternTrace {

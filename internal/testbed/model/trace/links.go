@@ -116,7 +116,7 @@ func (b *linkBuilder) computeTransitions(first, second int, f *fading, cutoffM f
 		f.sampleBlock(key, start, &shadowing)
 		for step := start; step < min(start+blockSteps, t.StepCount); step++ {
 			thresholdDB := float64(HysteresisDB)
-			if step == 0 {
+			if step == 0 || f.HasNoHysteresis {
 				thresholdDB = 0
 			} else if isUp {
 				thresholdDB = -HysteresisDB

@@ -61,6 +61,7 @@ type Trace struct {
 // createFadings derives the laws of the links from the Header.
 func (t *Trace) createFadings() {
 	t.meshFading, t.accessFading = newFading(t.Mesh), newFading(t.Access)
+	t.directFading = t.accessFading // for the shadowing and the blockages of the Wi-Fi model
 	if t.Direct != nil {
 		t.directFading = newFading(*t.Direct)
 	}
@@ -157,9 +158,13 @@ func (t *Trace) FindLink(id, peer mesh.NodeID) *Link {
 
 // GetMargin returns the margin in dB between a and b.
 func (t *Trace) GetMargin(a, b mesh.NodeID, step Step) float64 {
-	f := t.getFading(a, b)
-	shadowing, _ := f.sampleInterval(getShadowingKey(t.Seed, a, b), int(step), 0)
-	return f.getPathMargin(getStepDistance(&t.getNode(a).track, &t.getNode(b).track, int(step))) + shadowing
+	return t.getFading(a, b).getPathMargin(getStepDistance(&t.getNode(a).track, &t.getNode(b).track, int(step))) + t.GetShadowing(a, b, step)
+}
+
+// GetShadowing returns the part of GetMargin that does not depend on the distance.
+func (t *Trace) GetShadowing(a, b mesh.NodeID, step Step) float64 {
+	shadowing, _ := t.getFading(a, b).sampleInterval(getShadowingKey(t.Seed, a, b), int(step), 0)
+	return shadowing
 }
 
 // GetChannel returns the parameters of the link between a and b. The caller must not modify them.

@@ -1,0 +1,80 @@
+package launcher
+
+import (
+	"io"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vuhara/swarmnet/internal/compute/executor"
+)
+
+const wifiScenario = `
+duration_s: 3
+area: {width_m: 300, height_m: 300}
+drones: [{name: fleet, count: 4, speed_mps: [0, 0]}]
+handhelds: [{name: team, count: 2}]
+jobs: {allow_late: true, size_kb: [{value: 50}], phases: [{per_s: 3}]}
+messages: {phases: [{per_s: 10}]}
+radio: {wifi: {profile: europe}}
+`
+
+func newWiFiConfig(t *testing.T, events string) Config {
+	executable, err := os.Executable()
+	require.NoError(t, err)
+	return Config{
+		Scenario: parseScenario(t, wifiScenario+events), Executable: executable, OutputDirectory: t.TempDir(),
+		ComputeMode: executor.ModePaced, DrainLimit: time.Minute, Progress: io.Discard,
+	}
+}
+
+func TestKilledDroneLeavesTheAir(t *testing.T) {
+	t.Parallel()
+	config := newWiFiConfig(t, "events: [{at_s: 1, kind: kill, drone: {group: fleet, index: 0}}]")
+	require.NoError(t, Bench(t.Context(), config))
+	result, err := Check([]string{config.OutputDirectory})
+	require.NoError(t, err)
+	assert.Empty(t, result.Violations)
+	assert.Positive(t, result.Jobs.Succeeded)
+	assert.Equal(t, result.Messages.Offered, result.Messages.Delivered)
+	require.Len(t, result.Air.Channels, 2)
+
+	hosts, _, err := readHosts([]string{config.OutputDirectory})
+	require.NoError(t, err)
+	surveys := hosts[0].Air[0].Surveys
+	assert.Less(t, surveys[1].SampledAt, 2500*time.Millisecond)
+	assert.Equal(t, 3*time.Second, surveys[2].SampledAt)
+}
+
+func TestHostsShareOneAir(t *testing.T) {
+	t.Parallel()
+	reserving := &launcher{}
+	ports, err := reserving.reservePorts(portsPerBlock - 1)
+	require.NoError(t, err)
+	defer func() {
+		for _, release := range reserving.closers {
+			assert.NoError(t, release())
+		}
+	}()
+	cluster := Cluster{Hosts: []string{"127.0.0.1", "127.0.0.1"}, StartTime: time.Now().Add(time.Second), BasePort: ports[0], Secret: "test"}
+	var hosts errgroup.Group
+	var directories []string
+	for index := range cluster.Hosts {
+		config := newWiFiConfig(t, "events: [{at_s: 0, kind: isolate, drone: {group: fleet, index: 3}, for_s: 60}]")
+		config.Cluster, config.DrainLimit = cluster, 5*time.Second
+		config.Cluster.Index, directories = index, append(directories, config.OutputDirectory)
+		hosts.Go(func() error { return Bench(t.Context(), config) })
+	}
+	require.NoError(t, hosts.Wait())
+	result, err := Check(directories)
+	require.NoError(t, err)
+	assert.Empty(t, result.Violations)
+	assert.Positive(t, result.Jobs.Succeeded)
+	require.Len(t, result.Air.Channels, 2)
+	assert.Len(t, result.Air.Channels[1].Drones, 4)
+	assert.Positive(t, result.Air.Channels[1].RetryDrops, "the isolated drone of the second host answers nobody")
+}

@@ -1,0 +1,304 @@
+package wifi
+
+import (
+	"cmp"
+	"math"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/testbed/model/noise"
+	"github.com/vuhara/swarmnet/internal/testbed/model/wifi/hardware"
+)
+
+// level is a power in 20 MHz. It is an integer so that the end of a signal subtracts exactly what its start added.
+type level int64
+
+const (
+	// noiseLevel fixes the unit of level.
+	noiseLevel = 1 << 12
+	// ownLevel is what a radio hears of its own signal. Nothing is decoded beside it.
+	ownLevel = 1 << 56
+	// A signal whose mean level is below minAudibleLevel, 20 dB under the noise, is left out of a radio's interference.
+	minAudibleLevel = noiseLevel / 100.0
+
+	// A sender waits while the signals add up to loudDBm, and for a frame from sensedDBm whose preamble it decodes.
+	loudDBm, sensedDBm = -82, -90
+	fadingTableLength  = 1 << 12
+)
+
+var minPreambleSINR = hardware.ToRatio(hardware.MinSINRDB)
+
+// fadingTable holds equally likely ratios of the fading per frame, in random order.
+var fadingTable = func() (table [fadingTableLength]float32) {
+	for index := range table {
+		other := noise.Hash(0, uint64(index)) % uint64(index+1)
+		table[index] = table[other]
+		table[other] = float32(hardware.ToRatio(hardware.FrameFadingSigmaDB * noise.GetNormal(uint64(index)<<52)))
+	}
+	return table
+}()
+
+// levels holds the thresholds of one band.
+type levels struct {
+	loud, sensed level
+	// perMilliwatt is the level of 1 mW after the band's loss at 1 m.
+	perMilliwatt float64
+}
+
+func newLevels(band *hardware.Band) levels {
+	toLevel := func(dBm float64) float64 { return noiseLevel * hardware.ToRatio(dBm-band.NoiseDBm) }
+	return levels{level(toLevel(loudDBm)), level(toLevel(sensedDBm)), toLevel(-band.LossAt1MDB)}
+}
+
+// listener is the part of a station that every signal updates. Those of a Medium are contiguous.
+type listener struct {
+	// energy is the sum of the signals on the air, and peak its maximum since the start of locked.
+	energy, peak level
+	// locked is the signal whose preamble the radio decoded last. No earlier one survives it.
+	locked *signal
+	// heldUntil is the end of the latest period in which the radio sensed a carrier.
+	heldUntil time.Duration
+	// subchannels is 0 while the radio is off or deaf.
+	subchannels uint8
+	isLoud      bool
+	// While watchCount frames of several packets are arriving, history holds each change of energy.
+	watchCount int32
+	history    []energySample
+}
+
+type energySample struct {
+	at     time.Duration
+	energy level
+}
+
+func (l *listener) addEnergy(now time.Duration, change level) {
+	l.energy += change
+	l.peak = max(l.peak, l.energy)
+	if l.watchCount > 0 {
+		l.history = append(l.history, energySample{now, l.energy})
+	}
+}
+
+// path leads from a sender to a radio that its signals reach.
+type path struct {
+	index int32
+	gain  float32
+}
+
+type frameType uint8
+
+const (
+	frameData frameType = iota
+	frameBroadcast
+	frameRTS
+	frameCTS
+	frameAcknowledgement
+)
+
+// frame describes a transmission.
+type frame struct {
+	frameType frameType
+	// receiver is a node index, or -1.
+	receiver int
+	widthMHz int
+	minSINR  float64
+	duration time.Duration
+	// reservation is for how long after its end the frame keeps the stations that decode it from sending.
+	reservation time.Duration
+}
+
+// signal is the latest frame of a station.
+type signal struct {
+	frame
+	start, end time.Duration
+	// paths is in ascending order of index, and levels parallel to it.
+	paths       []path
+	pathVersion int
+	levels      []level
+	receptions  []reception
+}
+
+// reception is a signal at a station that has decoded its preamble.
+type reception struct {
+	station *station
+	level   level
+	// historyStart is the index of the signal's start in listener.history, or -1 if only its peak is needed.
+	historyStart int
+}
+
+func (s *station) listPaths() {
+	minGain := minAudibleLevel / (s.levels.perMilliwatt * hardware.ToRatio(s.channel.GetMaxPowerDBm(s.id)))
+	paths := s.signal.paths[:0]
+	for _, index := range s.members {
+		if int(index) != s.index {
+			if gain := s.environment.GetGain(s.index, int(index), minGain); gain >= minGain {
+				paths = append(paths, path{index, float32(gain)})
+			}
+		}
+	}
+	s.signal.paths, s.signal.pathVersion = paths, s.pathVersion
+	s.signal.levels = slices.Grow(s.signal.levels[:0], len(paths))[:len(paths)]
+}
+
+func (s *station) isTransmitting() bool { return s.signalTimer.IsScheduled() }
+
+// startSignal puts sent on the air.
+func (s *station) startSignal(sent frame) {
+	if s.signal.pathVersion != s.pathVersion {
+		s.listPaths()
+	}
+	x, now := &s.signal, s.now
+	x.frame, x.start, x.end, x.receptions = sent, now, now+sent.duration, x.receptions[:0]
+	s.events.Schedule(&s.signalTimer, x.end)
+	s.transmitTime += sent.duration
+	s.senseCarrier(s)
+	s.isLoud, s.isCommitted = true, false
+	s.addEnergy(now, ownLevel)
+
+	subchannels := s.channel.GetSubchannels(int(s.Number), sent.widthMHz)
+	power := float32(s.levels.perMilliwatt * hardware.ToRatio(s.PowerDBm) / float64(bits.OnesCount8(subchannels)))
+	// The stride varies, so that the fading at two receivers has no fixed relation.
+	key := s.random.Uint64()
+	fadingIndex, fadingStride := uint32(key), uint32(key>>32)|1
+	listeners, loud, levels := s.listeners, s.levels.loud, x.levels[:len(x.paths)]
+	for position, p := range x.paths {
+		l := &listeners[p.index]
+		if l.subchannels&subchannels == 0 {
+			levels[position] = 0
+			continue
+		}
+		fadingIndex += fadingStride
+		received, others := level(power*p.gain*fadingTable[fadingIndex%fadingTableLength]), l.energy+noiseLevel
+		levels[position] = received
+		l.addEnergy(now, received)
+		if received > others && float64(received) >= minPreambleSINR*float64(others) {
+			s.stations[p.index].decodePreamble(s, received)
+		}
+		if l.energy >= loud && !l.isLoud {
+			s.stations[p.index].senseCarrier(s)
+			l.isLoud = true
+		}
+	}
+}
+
+// decodePreamble starts the reception of the signal of sender.
+func (s *station) decodePreamble(sender *station, received level) {
+	x := &sender.signal
+	if received >= s.levels.sensed {
+		s.senseCarrier(sender)
+		s.heldUntil = max(s.heldUntil, x.end)
+		s.confirmReservation()
+	}
+	if s.Number != sender.Number || int(s.WidthMHz) < x.widthMHz {
+		return
+	}
+	s.locked, s.peak = x, s.energy
+	historyStart := -1
+	if x.frameType == frameData && (x.receiver == s.index || s.IsMonitoring) {
+		historyStart, s.history = len(s.history), append(s.history, energySample{s.now, s.energy})
+		s.watchCount++
+	}
+	x.receptions = append(x.receptions, reception{s, received, historyStart})
+}
+
+// endSignal takes the station's frame off the air, and passes it to the stations that decoded it.
+func (s *station) endSignal() {
+	x, now := &s.signal, s.now
+	var addressed *reception
+	isDecoded := false
+	for index := range x.receptions {
+		r := &x.receptions[index]
+		receiver := r.station
+		if receiver.hasLeft {
+			continue
+		}
+		isLocked := receiver.locked == x
+		isWhole := isLocked && float64(r.level) >= x.minSINR*float64(receiver.peak-r.level+noiseLevel)
+		switch {
+		case receiver.index == x.receiver:
+			addressed, isDecoded = r, isWhole
+		case x.frameType == frameBroadcast && isWhole && !s.hasLeft:
+			s.deliverBroadcast(r)
+		case r.historyStart >= 0 && !s.hasLeft:
+			s.deliverOverheard(r)
+		}
+		if isLocked && r.level >= s.levels.sensed {
+			receiver.deferAfterFrame(&x.frame, isWhole)
+		}
+	}
+	s.finishFrame(addressed, isDecoded)
+	for _, r := range x.receptions {
+		if l := r.station.listener; r.historyStart >= 0 {
+			if l.watchCount--; l.watchCount == 0 {
+				l.history = l.history[:0]
+			}
+		}
+	}
+	listeners, loud := s.listeners, s.levels.loud
+	for position, p := range x.paths {
+		l := &listeners[p.index]
+		l.addEnergy(now, -x.levels[position])
+		if l.isLoud && l.energy < loud {
+			s.stations[p.index].senseSilence()
+		}
+	}
+	s.addEnergy(now, -ownLevel)
+	if s.isLoud && s.energy < loud {
+		s.stations[s.index].senseSilence()
+	}
+}
+
+// getReceiverLevel returns the level of the signal at its receiver.
+func (x *signal) getReceiverLevel() level {
+	if position, exists := slices.BinarySearchFunc(x.paths, x.receiver, func(p path, index int) int { return cmp.Compare(int(p.index), index) }); exists {
+		return x.levels[position]
+	}
+	return 0
+}
+
+// getSignalDBm returns the level of the signal at r over its whole width, as a driver reports it.
+func (s *station) getSignalDBm(r *reception) int8 {
+	ratio := float64(r.level) * float64(s.signal.widthMHz/hardware.SubchannelMHz) / noiseLevel
+	return int8(math.Round(s.channel.Band.NoiseDBm + hardware.ToDecibels(ratio)))
+}
+
+// decodePackets returns a bit for each packet of the station's data frame whose worst SINR at r suffices.
+func (s *station) decodePackets(r *reception) (decoded uint64) {
+	x, history := &s.signal, r.station.history[r.historyStart:]
+	// hasSINR consumes the samples before from. Its intervals ascend.
+	hasSINR := func(from, to time.Duration, minSINR float64) bool {
+		for len(history) > 1 && history[1].at <= from {
+			history = history[1:]
+		}
+		maxEnergy := r.level + level(float64(r.level)/minSINR) - noiseLevel
+		for _, sample := range history {
+			if sample.at >= to {
+				break
+			} else if sample.energy > maxEnergy {
+				return false
+			}
+		}
+		return true
+	}
+	from := x.start + hardware.PreambleTime
+	if !hasSINR(x.start, from, minPreambleSINR) {
+		return 0
+	}
+	loss, byteCount := s.environment.getLoss(s.index, r.station.index, s.now), 0
+	for position, p := range s.exchange.packets {
+		byteCount += p.getAirBytes()
+		to := x.start + hardware.PreambleTime + (x.duration-hardware.PreambleTime)*time.Duration(byteCount)/time.Duration(s.exchange.byteCount)
+		if hasSINR(from, to, x.minSINR) && (loss == 0 || s.random.Float64() >= loss) {
+			decoded |= 1 << position
+		}
+		from = to
+	}
+	return decoded
+}
+
+// isLostToFault reports whether an event or a blockage destroys a frame of the station at receiver.
+func (s *station) isLostToFault(receiver *station) bool {
+	loss := s.environment.getLoss(s.index, receiver.index, s.now)
+	return loss > 0 && s.random.Float64() < loss
+}
