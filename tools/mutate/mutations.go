@@ -24,12 +24,18 @@ var (
 var mutations = []mutation{
 	{"acknowledge-before-sync", custodyTests, []edit{{
 		"protocol/custody/storage.go", "revisions[index] = c.Revision",
-		"c.bodyState = bodySynced\ns.sendState(c.partner.Peer, c, 0)\nrevisions[index] = c.Revision",
+		"c.bodyState = bodySynced\ns.sendState(c.partnerID, c.Class, c, 0)\nrevisions[index] = c.Revision",
 	}}},
 	{"refused-piece-ignored", custodyTests, []edit{{"protocol/custody/record.go", "s.handleWrite(c, revision, err)", "_ = revision"}}},
-	{"late-packet-proves-life", custodyTests, []edit{{"protocol/custody/partner.go", "link.Peer, link.AnsweredTime", "link.Peer, t.getNow()"}}},
-	{"dead-partner-trusted", custodyTests, []edit{{"protocol/custody/partner.go", "return p.Peer == origin &&", "return true || p.Peer == origin &&"}}},
-	{"no-reconciliation", custodyTests, []edit{{"protocol/custody/partner.go", "p.Incarnation != 0 && p.Incarnation != peer.Incarnation", "false"}}},
+	{"late-packet-proves-life", custodyTests, []edit{{"protocol/custody/peer.go", "link.Peer, link.AnsweredTime", "link.Peer, t.getNow()"}}},
+	{"dead-partner-trusted", custodyTests, []edit{{"protocol/custody/peer.go", "p.Incarnation == incarnation && now < p.aliveAt+limit && len(p.pingTimes) < deadPingCount", "limit > 0"}}},
+	{"no-reconciliation", custodyTests, []edit{{"protocol/custody/peer.go", "p.Incarnation != 0 && p.Incarnation != alive.Incarnation", "false"}}},
+	{"have-keeps-own-round", custodyTests, []edit{{"protocol/custody/deletion.go", "c.round = round{}\n\treturn true", "return true"}}},
+	{"have-of-any-round", custodyTests, []edit{{"protocol/custody/deletion.go", "have.nonce != c.round.nonce || ", ""}}},
+	{"have-counted-twice", custodyTests, []edit{{"protocol/custody/deletion.go", " || slices.Contains(c.round.haves, origin) {", " {"}}},
+	{"have-before-sync", custodyTests, []edit{{"protocol/custody/deletion.go", "!c.isSynced() || ", ""}}},
+	{"two-haves-for-three-copies", custodyTests, []edit{{"protocol/custody/deletion.go", "return minHaveCount + 1", "return minHaveCount"}}},
+	{"third-copy-nearby", custodyTests, []edit{{"protocol/custody/distant.go", "case distance.metres >= distantMetres:", "case distance.metres >= 0:"}}},
 
 	{"no-fencing", jobTests, []edit{{"protocol/job/fencing.go", "!finished.token.isBelow(job.token)", "true"}}},
 	{"no-write-once-check", jobTests, []edit{

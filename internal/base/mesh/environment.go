@@ -37,11 +37,9 @@ type Environment struct {
 	// JobShedShare is the share of job offers that this drone asks handhelds not to send, because it would refuse them.
 	JobShedShare float64
 
-	wakeTime     time.Duration
-	retries      retryBucket
-	repairs      retryBucket
-	waiting      retryBucket
-	replications retryBucket
+	wakeTime time.Duration
+	retries  retryBucket
+	waiting  retryBucket
 }
 
 // SetFault reports a fault to the log, the counters, the health endpoint and the console. An empty

@@ -31,15 +31,8 @@ type RetryBudget struct {
 // GetRetryBudget returns the budget that all layers of the node share.
 func (e *Environment) GetRetryBudget() RetryBudget { return RetryBudget{e, &e.retries} }
 
-// GetRepairBudget returns a second budget of the same size, which only custody's queries and
-// repairs of acknowledged items may spend. They have a time limit, so they must not wait behind other retries.
-func (e *Environment) GetRepairBudget() RetryBudget { return RetryBudget{e, &e.repairs} }
-
-// GetWaitingBudget returns a third budget of the same size, for jobs that may wait without limit.
+// GetWaitingBudget returns a second budget of the same size, for jobs that may wait without limit.
 func (e *Environment) GetWaitingBudget() RetryBudget { return RetryBudget{e, &e.waiting} }
-
-// GetReplicationBudget returns a fourth budget of the same size, for custody's retries of unacknowledged items.
-func (e *Environment) GetReplicationBudget() RetryBudget { return RetryBudget{e, &e.replications} }
 
 // GetRetryDelay is RetryBudget.GetRetryDelay for the shared budget.
 func (e *Environment) GetRetryDelay(class Class) time.Duration {

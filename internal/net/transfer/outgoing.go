@@ -31,6 +31,8 @@ const defaultBacklogBytes, defaultRepairDelay = 32 << 10, 100 * time.Millisecond
 // Outgoing is the sending end of a stream.
 type Outgoing struct {
 	ID StreamID
+	// Class is that of the chunks. Send sets mesh.ClassBulk.
+	Class mesh.Class
 	// IdleShare is the part of the link's rate that the stream leaves unused, so that others can gain a shared channel.
 	IdleShare   float64
 	pacedUntil  time.Duration
@@ -58,7 +60,7 @@ type Outgoing struct {
 func (m *Manager) Send(destination mesh.NodeID, blob *Blob, dueAt time.Duration) *Outgoing {
 	now := m.environment.Clock.Now()
 	outgoing := &Outgoing{
-		ID: StreamID(m.environment.Random.Uint32()), destination: destination, blob: blob,
+		ID: StreamID(m.environment.Random.Uint32()), Class: mesh.ClassBulk, destination: destination, blob: blob,
 		dueAt: dueAt, startedAt: now, round: 1, sentAt: now, queuedAt: now, heardAt: now,
 	}
 	index := slices.IndexFunc(m.outgoing, func(other *Outgoing) bool { return other.dueAt > dueAt })
@@ -99,7 +101,7 @@ func (m *Manager) GetUnacknowledgedBytes(o *Outgoing) int {
 	if o.isDelivered {
 		return 0
 	}
-	return min(o.getUnsentBytes()+m.network.GetBacklog(o.destination, mesh.ClassBulk), len(o.blob.data))
+	return min(o.getUnsentBytes()+m.network.GetBacklog(o.destination, o.Class), len(o.blob.data))
 }
 
 func (o *Outgoing) getUnsentBytes() int {
@@ -142,7 +144,7 @@ func (m *Manager) queueChunks(o *Outgoing, now time.Duration) {
 		limit = max(int(link.GrantedBytesPerSecond*(backlogTime+link.RoundTrip+4*m.environment.GetLag()).Seconds()), minBacklogBytes)
 	}
 	o.queuedAt = now
-	for budget := limit - m.network.GetBacklog(o.destination, mesh.ClassBulk); budget > 0 && o.hasSendableChunk(); budget -= chunkBytes {
+	for budget := limit - m.network.GetBacklog(o.destination, o.Class); budget > 0 && o.hasSendableChunk(); budget -= chunkBytes {
 		switch {
 		case o.pacedUntil > now:
 			m.environment.WakeBy(o.pacedUntil)
@@ -173,7 +175,7 @@ func (m *Manager) queueChunks(o *Outgoing, now time.Duration) {
 func (m *Manager) sendParity(o *Outgoing, parity parityBlock) {
 	for row, data := range parity.rows {
 		m.environment.Counters["transfer_parity_chunks"]++
-		m.sendMessage(o.destination, mesh.ClassBulk, append(m.beginMessage(typeParity, o.ID).Size(parity.tailCount*maxParityCount+row), data...))
+		m.sendMessage(o.destination, o.Class, append(m.beginMessage(typeParity, o.ID).Size(parity.tailCount*maxParityCount+row), data...))
 	}
 }
 
@@ -184,7 +186,7 @@ func (m *Manager) sendProbe(o *Outgoing, now time.Duration) {
 	if link, isLinked := m.network.GetLink(o.destination); isLinked {
 		repairDelay, probeGap = min(link.Timeout, defaultRepairDelay+2*link.RoundTrip), min(link.GetAirtime(probeGapBytes), maxProbeGap)
 	}
-	hasBacklog := m.network.GetBacklog(o.destination, mesh.ClassBulk) > 0
+	hasBacklog := m.network.GetBacklog(o.destination, o.Class) > 0
 	isQueued := hasBacklog && now-o.chunkAt < time.Second
 	if isQueued || o.getUnsentBytes() > 0 {
 		o.queuedAt = now
@@ -202,7 +204,7 @@ func (m *Manager) sendProbe(o *Outgoing, now time.Duration) {
 
 func (m *Manager) sendChunk(o *Outgoing, index int32) bool {
 	message := append(m.beginMessage(typeChunk, o.ID).Size(int(index)), o.blob.getChunk(int(index))...)
-	return m.sendMessage(o.destination, mesh.ClassBulk, message)
+	return m.sendMessage(o.destination, o.Class, message)
 }
 
 func (m *Manager) handleStatus(source mesh.NodeID, stream StreamID, round int, reader *wire.Reader) {

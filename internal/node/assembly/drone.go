@@ -32,7 +32,7 @@ type Drone struct {
 type DroneSnapshot struct {
 	NeighborCount    int // drones
 	CopyCount        int
-	UnconfirmedCount int // copies that lack a confirmed partner
+	UnconfirmedCount int // copies that await another holder's answer or are surplus
 	HeldJobCount     int // accepted, unfinished jobs whose holder is this drone
 	StoredBytes      int64
 }
@@ -49,8 +49,8 @@ func NewDrone(config Config, runner job.Runner) (*Drone, error) {
 	}
 	n := &Drone{Stack: layers}
 	n.custody = custody.NewManager(custody.Config{
-		FloodDrones: n.Router.FloodDrones,
 		Environment: environment, Network: n.Router, Transfers: n.Transfers, Store: config.Store, Tuning: config.Tuning.Custody,
+		Topology: n.Router, Navigator: config.Navigator,
 	})
 	merge := config.Merge
 	if merge == nil {

@@ -34,15 +34,3 @@ func TestSecondCopyAvoidsANarrowLink(t *testing.T) {
 		assert.Equal(t, mesh.DroneID(entry.expectedIndex), drone.choosePartner(&Item{}), "%+v", entry)
 	}
 }
-
-func TestRepairWaitsForAFastLinkInsteadOfUsingANarrowOne(t *testing.T) {
-	s := newTestSwarm(t, 3, Tuning{})
-	drone, repaired := s.drones[0], &Copy{Item: Item{Class: mesh.ClassMessage}}
-	for rateFactor, expected := range map[float64]mesh.NodeID{0.5: mesh.DroneID(1), 0.05: 0} {
-		drone.config.Network = slowLinkNetwork{drone.Network, rateFactor, 0.01}
-		drone.repairer.beginScan()
-		drone.repairer.fullQueues = []linkQueue{{mesh.DroneID(2), mesh.ClassMessage}}
-		partnerID, _ := drone.repairer.chooseReplacement(repaired, nil)
-		assert.Equal(t, expected, partnerID, "rateFactor %g", rateFactor)
-	}
-}

@@ -8,7 +8,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/net/transfer"
 )
 
-// Item is the data that two drones keep.
+// Item is the data that its holders keep.
 type Item struct {
 	ID       string        // unique across protocols; the audit log shows it
 	Protocol mesh.Protocol // selects the Owner
@@ -44,22 +44,6 @@ func readEnvelope(reader *wire.Reader) Item {
 	return item
 }
 
-// pairing names one choice of partner: a generation in the high bits and the choosing drone in the
-// low bits. A higher pairing supersedes a lower one.
-type pairing uint64
-
-// getBasePairing returns a pairing above those that the repairs of earlier upload attempts reach.
-func getBasePairing(attempt uint64) pairing {
-	const generationsPerAttempt = 1 << 20
-	return pairing(max(attempt, 1)-1) * generationsPerAttempt * (pairing(mesh.MaxDroneID) + 1)
-}
-
-func (p pairing) getSuccessor(chooser mesh.NodeID) pairing {
-	return (p | pairing(mesh.MaxDroneID)) + 1 + pairing(chooser)
-}
-
-func (p pairing) getChooser() mesh.NodeID { return mesh.NodeID(p & pairing(mesh.MaxDroneID)) }
-
 // bodyState is the state of a copy's current revision on this drone:
 //
 //	arriving → writing → synced → removed
@@ -78,20 +62,6 @@ const (
 	bodyRefused // removed because its write failed
 )
 
-// partnerState is what a drone knows of the other copy:
-//
-//	awaited → synced    the partner reports the current revision
-//	synced  → awaited   the revision rises, or the partner restarts, falls silent or pairs elsewhere
-//	either  → needed    the partner lacks the item, refuses it, leaves or is dead
-//	needed  → awaited   a new partner has been offered the item
-type partnerState uint8
-
-const (
-	partnerAwaited partnerState = iota
-	partnerSynced
-	partnerNeeded
-)
-
 // Copy is this drone's copy of an item. Its Body is valid once IsComplete.
 type Copy struct {
 	Item
@@ -104,34 +74,38 @@ type Copy struct {
 	missingBytes int            // of blob since progressAt
 	progressAt   time.Duration
 	incoming     []*transfer.Incoming
-	outgoing     *transfer.Outgoing
 
 	bodyState    bodyState
+	rewriteAt    time.Duration // of a revision whose write failed
 	pieces       storedPieces
 	isOnDisk     bool    // some revision is synced
 	predecessors []*Copy // the copies of Item.Predecessors, until the first confirmation
 
-	partnerState      partnerState
+	assignment assignment
+	// holders has every other holder on the primary, and only the primary on any other drone.
+	holders       []*holder
+	formerHolders []mesh.NodeID // may have a copy although they are outside the assignment
+	formerQueryAt time.Duration
+	partnerID     mesh.NodeID  // see GetPartner
+	announced     confirmation // the latest that the owner knows of
+	offerIndex    uint64       // orders the choices of a partner in this run; 0 before the first
+	round         round
+
 	mayBeAcknowledged bool // the item may have been acknowledged, so its repair overrides quotas
 	wasOnTwoDrones    bool // this run has seen a confirmation, so the item has been on two drones
-	isSuperseded      bool
 	isRecovered       bool // read from disk and not confirmed since, so it may never have been
-	pairing           pairing
-	pairingIndex      uint64 // orders the pairings of this run; 0 for one that was read from disk
-	partner           *partner
-	previousPartner   mesh.Peer     // is told to drop its copy once the new pairing is confirmed
-	rejected          []mesh.NodeID // drones that failed as partner since the last confirmation
-	pairedAt          time.Duration
-	answeredAt        time.Duration // of the partner's latest state
-	queryAt           time.Duration
-	isRetried         bool          // an unanswered query or repair has spent budget
-	isFirstAttempt    bool          // the next query or offer follows an event, and not a timeout
-	wasRefused        bool          // a drone has refused it since the last confirmation
-	refusedAt         time.Duration // of the first such refusal
-	retryAt           time.Duration // ends the backoff after every neighbor has refused it
-	queuedRepair
-	handOver
-	merge
+	isSuperseded      bool
+	isDormant         bool // the owner does not know of the copy, which arrived as the distant one
+	// These two flags never fall, and travel in every state.
+	isWaiting       bool // the item needs a distant holder
+	mayHaveOtherSet bool // a holder fell silent or restarted, and may have repaired the item on its own
+
+	wasDestinationAbsent bool
+
+	rejected   []mesh.NodeID // drones that failed as holders since the last confirmation
+	wasRefused bool          // a drone has refused it since the last confirmation
+	refusedAt  time.Duration // of the first such refusal
+	retryAt    time.Duration // ends the backoff after every neighbor has refused it
 }
 
 // IsComplete reports whether the whole body is in memory.
@@ -153,11 +127,30 @@ func (c *Copy) GetMissingBytes() int {
 	return c.blob.GetMissingBytes()
 }
 
-// IsConfirmed reports whether this drone and its partner have both synced the current revision.
-func (c *Copy) IsConfirmed() bool { return c.isSynced() && c.partnerState == partnerSynced }
+// IsConfirmed reports whether this drone is assigned to the item, and it and GetPartner have synced the current revision.
+func (c *Copy) IsConfirmed() bool {
+	return c.isSynced() && !c.isSurplus() && c.isSyncedOn(c.partnerID)
+}
 
-// IsSuperseded reports whether c was removed because a confirmed pair of other drones holds the item.
+// GetHolderCount returns 3 on a primary whose partner and distant holder have synced the item, and otherwise 2 if
+// IsConfirmed, 1 if only this drone has synced it, or 0.
+func (c *Copy) GetHolderCount() int {
+	switch {
+	case !c.isSynced():
+		return 0
+	case !c.IsConfirmed():
+		return 1
+	case c.IsPrimary() && c.isSyncedOn(c.assignment.distant):
+		return 3
+	}
+	return 2
+}
+
+// IsSuperseded reports whether c was removed because enough other drones hold the item.
 func (c *Copy) IsSuperseded() bool { return c.isSuperseded }
+
+// isSurplus reports whether this drone is outside the assignment, and so tries to delete c.
+func (c *Copy) isSurplus() bool { return !c.assignment.hasDrone(c.self) }
 
 // isInline reports whether an offer carries the body, once that is complete.
 func (c *Copy) isInline() bool {
@@ -168,11 +161,11 @@ func (c *Copy) isSynced() bool { return c.bodyState == bodySynced }
 
 func (c *Copy) isRemoved() bool { return c.bodyState >= bodyRemoved }
 
-// IsPrimary reports whether this drone chose the current partner.
-func (c *Copy) IsPrimary() bool { return c.pairing.getChooser() == c.self }
+// IsPrimary reports whether this drone chooses the other holders.
+func (c *Copy) IsPrimary() bool { return c.assignment.primary == c.self }
 
-// GetPartner returns the drone that keeps, or is receiving, the other copy.
-func (c *Copy) GetPartner() mesh.NodeID { return c.partner.ID }
+// GetPartner returns the primary's partner, or its last one until that is replaced. On other drones it returns the primary.
+func (c *Copy) GetPartner() mesh.NodeID { return c.partnerID }
 
 func (c *Copy) closeIncoming() {
 	for _, incoming := range c.incoming {
@@ -181,14 +174,15 @@ func (c *Copy) closeIncoming() {
 	c.incoming = nil
 }
 
-// Owner is the protocol that a Manager notifies about copies. Callbacks may call the Manager.
+// Owner is the protocol that a Manager notifies about copies. Callbacks may call the Manager. The owner on a distant
+// holder learns of a copy only when that drone becomes its primary or partner.
 type Owner interface {
 	// HandleCopy announces a complete copy that is new, recovered or revised. It may not be synced yet.
 	HandleCopy(*Copy)
 	// HandleConfirmed announces that both drones have synced the copy. It recurs after each repair.
 	HandleConfirmed(*Copy)
-	// HandleRemoved announces that the Manager removed a copy: the partner forwarded receipt or, with a
-	// nil receipt, the copy was handed over, could not be written or never arrived in full.
+	// HandleRemoved announces that the Manager removed a copy: another holder forwarded receipt or, with a
+	// nil receipt, the copy was surplus, could not be written or never arrived in full.
 	HandleRemoved(removed *Copy, receipt []byte)
 }
 
@@ -207,4 +201,18 @@ type SequenceOwner interface {
 	Owner
 	// IsPredecessorAwaited reports whether a destination of successor is not known to have the item id.
 	IsPredecessorAwaited(successor *Copy, id string) bool
+}
+
+// ThirdCopyOwner is an Owner that reports the number of copies to its clients.
+type ThirdCopyOwner interface {
+	Owner
+	// HandleThirdCopy announces on the primary that Copy.GetHolderCount has risen to 3.
+	HandleThirdCopy(*Copy)
+}
+
+// ExecutionOwner is an Owner that works on its copies.
+type ExecutionOwner interface {
+	Owner
+	// IsExecuting reports whether the deletion of c would discard work. When two sets of holders meet, such a drone stays assigned.
+	IsExecuting(c *Copy) bool
 }

@@ -20,14 +20,18 @@ const (
 	repairTimeout = 5 * time.Second
 )
 
+var firstAssignment = assignment{generation: 1, primary: mesh.DroneID(0), partner: mesh.DroneID(1)}
+
 type testDrone struct {
 	*harness.Node
 	*Manager
-	receipts []string
+	receipts                  []string
+	copyCalls, thirdCopyCalls int
 }
 
-func (*testDrone) HandleCopy(*Copy)      {}
-func (*testDrone) HandleConfirmed(*Copy) {}
+func (d *testDrone) HandleCopy(*Copy)      { d.copyCalls++ }
+func (d *testDrone) HandleThirdCopy(*Copy) { d.thirdCopyCalls++ }
+func (*testDrone) HandleConfirmed(*Copy)   {}
 func (d *testDrone) HandleRemoved(_ *Copy, receipt []byte) {
 	d.receipts = append(d.receipts, string(receipt))
 }
@@ -40,8 +44,14 @@ type testSwarm struct {
 	body   []byte
 }
 
+// newTestSwarm returns a swarm that keeps each item on two drones.
 func newTestSwarm(t *testing.T, droneCount int, tuning Tuning) *testSwarm {
-	s := &testSwarm{World: harness.NewWorld(1), t: t, tuning: tuning, drones: make([]*testDrone, droneCount), body: []byte("body")}
+	tuning.DisableDistantHolder = true
+	return newSeededSwarm(t, 1, droneCount, tuning)
+}
+
+func newSeededSwarm(t *testing.T, seed uint64, droneCount int, tuning Tuning) *testSwarm {
+	s := &testSwarm{World: harness.NewWorld(seed), t: t, tuning: tuning, drones: make([]*testDrone, droneCount), body: []byte("body")}
 	for index := range droneCount {
 		s.startDrone(s.AddNode(mesh.DroneID(index)))
 	}
@@ -51,15 +61,7 @@ func newTestSwarm(t *testing.T, droneCount int, tuning Tuning) *testSwarm {
 
 func (s *testSwarm) startDrone(node *harness.Node) {
 	transfers := transfer.NewManager(node.Environment, node.Network)
-	floodDrones := func(protocol mesh.Protocol, class mesh.Class, payload []byte) bool {
-		for index := range s.drones {
-			if id := mesh.DroneID(index); id != node.Environment.Self.ID {
-				node.Network.Send(id, protocol, class, payload)
-			}
-		}
-		return true
-	}
-	drone := &testDrone{Node: node, Manager: NewManager(Config{node.Environment, node.Network, transfers, node.Store, s.tuning, floodDrones})}
+	drone := &testDrone{Node: node, Manager: NewManager(Config{node.Environment, node.Network, transfers, node.Store, s.tuning, node, node})}
 	drone.Register(mesh.ProtocolMessage, drone)
 	node.OnTick = func() { drone.Tick(); transfers.Tick() }
 	s.drones[node.Environment.Self.ID.Index()] = drone
@@ -95,7 +97,7 @@ func (s *testSwarm) waitForPair(timeout time.Duration) (holders []*testDrone) {
 
 func isPairedWith(drone, other *testDrone) bool {
 	c := drone.Get(itemID)
-	return c.IsConfirmed() && c.partner.Peer == other.Environment.Self
+	return c.IsConfirmed() && c.findHolder(c.partnerID).Peer == other.Environment.Self
 }
 
 func TestReceiptReleasesBothCopies(t *testing.T) {
@@ -288,36 +290,10 @@ func TestBusyPartnerIsNotReplaced(t *testing.T) {
 	}
 }
 
-func TestLateHandOverFromThePartnersPreviousIncarnationKeepsTheCopy(t *testing.T) {
-	s := newTestSwarm(t, 2, Tuning{})
-	pair := s.addItem()
-	previous := pair[0].Environment.Self
-	s.startDrone(pair[0].Restart())
-	s.waitForPair(repairTimeout)
-	late := state{itemID, mesh.ClassMessage, flagSynced | flagElsewhere, pair[1].Get(itemID).pairing.getSuccessor(previous.ID), 0, pair[1].Environment.Self.Incarnation}
-	pair[1].handleDatagram(previous, late.appendTo(nil))
-	require.NotNil(t, pair[1].Get(itemID))
-	s.waitForPair(repairTimeout)
-}
-
-func TestLateHandOverForThePreviousIncarnationKeepsTheCopy(t *testing.T) {
-	s := newTestSwarm(t, 2, Tuning{})
-	pair := s.addItem()
-	sender, previous := pair[0].Environment.Self, pair[1].Environment.Self
-	s.startDrone(pair[1].Restart())
-	restarted := s.waitForPair(repairTimeout)[1]
-	late := state{itemID, mesh.ClassMessage, flagSynced | flagElsewhere, restarted.Get(itemID).pairing.getSuccessor(sender.ID), 0, previous.Incarnation}
-	restarted.handleDatagram(sender, late.appendTo(nil))
-	require.NotNil(t, restarted.Get(itemID))
-	late.recipient = restarted.Environment.Self.Incarnation
-	restarted.handleDatagram(sender, late.appendTo(nil))
-	require.Nil(t, restarted.Get(itemID))
-}
-
 func TestParkedOfferConfirmsNoCopyThatItsSenderHasDropped(t *testing.T) {
 	s := newTestSwarm(t, 2, Tuning{})
 	sender, receiver := s.drones[0], s.drones[1]
-	parked := &offer{Item: s.newItem("successor", 0), pairing: pairing(0).getSuccessor(sender.Environment.Self.ID), isSynced: true, sizeBytes: len(s.body)}
+	parked := &offer{Item: s.newItem("successor", 0), state: state{class: mesh.ClassMessage, assignment: firstAssignment, flags: flagSynced}, sizeBytes: len(s.body)}
 	parked.Predecessors = []string{itemID}
 	receiver.handleOffer(sender.Environment.Self, parked)
 	_, err := sender.Add(s.newItem(itemID, 0))
@@ -326,23 +302,11 @@ func TestParkedOfferConfirmsNoCopyThatItsSenderHasDropped(t *testing.T) {
 	require.NotNil(t, sender.Get(parked.ID))
 }
 
-// A restart returns to the recorded pairing, so a drone can choose one number twice.
-func TestPairingThatWasReusedForAnotherPartnerLeavesTwoCopies(t *testing.T) {
-	s := newTestSwarm(t, 3, Tuning{})
-	primary := s.addItem()[0]
-	c := primary.Get(itemID)
-	primary.setPartner(c, mesh.DroneID(3-c.partner.ID.Index()), c.pairing)
-	primary.sendOffer(c)
-	s.Run(time.Second)
-	s.waitForPair(repairTimeout)
-}
-
 func TestReplacedPartnerOfAnOldCopyDropsItAtOnce(t *testing.T) {
 	s := newTestSwarm(t, 3, Tuning{})
 	primary := s.addItem()[0]
 	s.Run(2 * verifyMaxInterval)
-	c := primary.Get(itemID)
-	primary.pairWith(c, mesh.DroneID(3-c.partner.ID.Index()))
+	primary.ReplacePartner(itemID, mesh.DroneID(3-primary.Get(itemID).GetPartner().Index()))
 	s.Run(100 * time.Millisecond)
 	s.waitForPair(0)
 }
@@ -350,7 +314,7 @@ func TestReplacedPartnerOfAnOldCopyDropsItAtOnce(t *testing.T) {
 // A recovered copy is offered as a repair although it may never have been on two drones.
 func TestSuccessorFollowsAPredecessorThatArrivedAsARepair(t *testing.T) {
 	s := newTestSwarm(t, 3, Tuning{})
-	s.drones[1].handleOffer(s.drones[0].Environment.Self, &offer{Item: s.newItem(itemID, 0), pairing: 1, isRepair: true, sizeBytes: len(s.body)})
+	s.drones[1].handleOffer(s.drones[0].Environment.Self, &offer{Item: s.newItem(itemID, 0), state: state{class: mesh.ClassRepair, assignment: firstAssignment, flags: flagAcknowledged}, sizeBytes: len(s.body)})
 	s.drones[0].Crash()
 	successor := s.newItem("successor", 0)
 	successor.Predecessors = []string{itemID}
@@ -409,7 +373,7 @@ func (s *testSwarm) recoverSequence(itemCount int, class mesh.Class) (isRepaired
 	return func() bool { return s.drones[1].GetCopyCount()+s.drones[2].GetCopyCount() >= itemCount }
 }
 
-func TestRecoveredSuccessorsLeaveTheRepairBudgetToTheirPredecessor(t *testing.T) {
+func TestRecoveredSuccessorsLeaveTheLanesToTheirPredecessor(t *testing.T) {
 	s := newTestSwarm(t, 3, Tuning{})
 	require.True(t, s.RunUntil(repairTimeout, s.recoverSequence(200, mesh.ClassMessage)))
 }
@@ -424,12 +388,4 @@ func TestRecoveredSequenceIsRepairedInTimeAfterAShortOutage(t *testing.T) {
 		s.Filter = nil
 		require.True(t, s.RunUntil(repairTimeout-start, isRepaired), "outage from %v", start)
 	}
-}
-
-func TestUnansweredUrgentSuccessorsLeaveTokensForOrdinaryCopies(t *testing.T) {
-	s := newTestSwarm(t, 3, Tuning{})
-	s.recoverSequence(200, mesh.ClassUrgent)
-	s.Filter = func(harness.Datagram) bool { return false }
-	budget := s.drones[0].Environment.GetRepairBudget()
-	require.False(t, s.RunUntil(repairTimeout, func() bool { return budget.GetRetryDelay(mesh.ClassMessage) > queryMinInterval }))
 }

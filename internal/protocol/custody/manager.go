@@ -1,9 +1,8 @@
-// Package custody keeps each item synced on two drones until its destination's receipt releases it.
+// Package custody keeps each item synced on a set of drones, its holders, until its destination's receipt releases it.
 //
-// Each copy is repaired independently: it names one partner, checks that the partner's current incarnation
-// holds the item, and chooses another when it does not. A copy is deleted only on a receipt, or when a
-// confirmed pair with a higher pairing number reports that it holds the item. The highest confirmed
-// pair therefore never drops it, whatever is delayed or reordered.
+// An item is confirmed on two neighbors, the primary and its partner. One that waits also gets a distant holder. Any
+// holder that loses another changes the item's assignment, and the primary fills the vacancy through its lanes.
+// Without a receipt, a copy is deleted only by the rule of deletion.go, whatever the assignments are. See docs/custody.md.
 package custody
 
 import (
@@ -11,6 +10,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/net/transfer"
 	"github.com/vuhara/swarmnet/internal/store"
@@ -35,6 +35,9 @@ type Tuning struct {
 	// CapacityBytes bounds the copies that a drone keeps, in memory and on disk. The default is 96 MiB.
 	// Attachments may take half as much again.
 	CapacityBytes int64 `yaml:"capacity_bytes"`
+	// DisableDistantHolder keeps every item on two neighbors. That saves the relayed traffic of third copies, and is off because two
+	// neighbors can be lost together. Turn it on only to measure that traffic, or a repair by itself; see journal/holder-sets.md.
+	DisableDistantHolder bool `yaml:"disable_distant_holder"`
 }
 
 // Config holds a Manager's dependencies.
@@ -44,9 +47,31 @@ type Config struct {
 	Transfers   *transfer.Manager
 	Store       store.Store
 	Tuning      Tuning
-	// FloodDrones sends payload to every other drone. If it is nil, only pairs that know of each other merge.
-	FloodDrones func(protocol mesh.Protocol, class mesh.Class, payload []byte) bool
+	// Topology may be nil where only neighbors exist. No item then gets a distant holder.
+	Topology Topology
+	// Navigator may be nil on a drone without GPS.
+	Navigator geo.Navigator
 }
+
+// Topology is a drone's knowledge of the swarm beyond its neighbors.
+type Topology interface {
+	// IsReachable reports whether there is a path to the drone or handheld id now.
+	IsReachable(id mesh.NodeID) bool
+	// ListReachableDrones returns the other drones to which there is a path, in ascending order of GetPathCost.
+	ListReachableDrones() []mesh.NodeID
+	// GetPathCost returns the cost of the path to drone in perfect hops, or 0 if there is none.
+	GetPathCost(drone mesh.NodeID) float64
+	// FloodDrones sends payload to every other drone.
+	FloodDrones(protocol mesh.Protocol, class mesh.Class, payload []byte) bool
+}
+
+// noTopology stands for a nil Config.Topology.
+type noTopology struct{}
+
+func (noTopology) IsReachable(mesh.NodeID) bool                       { return true }
+func (noTopology) ListReachableDrones() []mesh.NodeID                 { return nil }
+func (noTopology) GetPathCost(mesh.NodeID) float64                    { return 0 }
+func (noTopology) FloodDrones(mesh.Protocol, mesh.Class, []byte) bool { return false }
 
 // Manager keeps the copies of one drone.
 type Manager struct {
@@ -56,12 +81,14 @@ type Manager struct {
 
 // NewManager registers a Manager for mesh.ProtocolCustody.
 func NewManager(config Config) *Manager {
+	if config.Topology == nil {
+		config.Topology, config.Tuning.DisableDistantHolder = noTopology{}, true
+	}
 	capacityBytes := cmp.Or(config.Tuning.CapacityBytes, defaultCapacityBytes)
 	table := &copyTable{sender: sender{config: config}, quotas: quotas{store: config.Store, usage: newUsage(capacityBytes), attachmentUsage: newUsage(capacityBytes / 2)}}
 	table.trialTimes = map[refusalKey]time.Duration{}
 	copies := &copyStore{copyTable: table}
 	m := &Manager{replicator{copyStore: copies}, repairer{copyStore: copies}}
-	m.repairer.queuedOffers = map[mesh.NodeID]queuedOffers{}
 	config.Network.Handle(mesh.ProtocolCustody, m.handleDatagram)
 	return m
 }
@@ -76,6 +103,7 @@ func (m *Manager) Register(protocol mesh.Protocol, owner Owner) { m.owners[proto
 func (m *Manager) Add(item Item) (*Copy, error) {
 	m.recoverCopies()
 	if existing := m.copies.Get(item.ID); existing != nil {
+		m.activateCopy(existing)
 		return existing, nil
 	}
 	if err := m.CheckAdmission(&item, len(item.Body)); err != nil {
@@ -86,7 +114,7 @@ func (m *Manager) Add(item Item) (*Copy, error) {
 		return nil, ErrNoPartner
 	}
 	c := m.createCopy(item, len(item.Body))
-	m.pairWith(c, partnerID)
+	m.sendOffer(c, m.assignPartner(c, partnerID), 0)
 	m.completeCopy(c)
 	m.parking.resumeSuccessors(c.ID)
 	return c, nil
@@ -101,7 +129,7 @@ type Upload struct {
 	// IsDirect means that the origin also sends Stream to the partner, so this drone does not forward it.
 	IsDirect bool
 	DueAt    time.Duration
-	// Attempt counts the origin's uploads of the item from 1. The pair of a later one supersedes the earlier pairs.
+	// Attempt counts the origin's uploads of the item from 1. The assignment of a later one supersedes the earlier ones.
 	Attempt uint64
 	// ReplacesPartner pairs with Partner even if this drone already has a confirmed copy.
 	ReplacesPartner bool
@@ -122,44 +150,75 @@ func (m *Manager) AddUpload(upload Upload) (*Copy, error) {
 	}
 	c.dueAt = upload.DueAt
 	m.acceptStream(c, upload.Origin, upload.Stream)
-	if !c.IsConfirmed() || upload.ReplacesPartner {
-		m.setPartner(c, upload.Partner, max(c.pairing, getBasePairing(upload.Attempt)).getSuccessor(c.self))
-		if upload.IsDirect && !c.IsComplete() {
-			m.sendOfferDatagram(c, bodyFromOrigin, upload.Stream)
+	if !c.IsConfirmed() || upload.ReplacesPartner || c.isDormant {
+		c.assignment.generation = max(c.assignment.generation, getBaseGeneration(upload.Attempt))
+		if partner := m.assignPartner(c, upload.Partner); upload.IsDirect && !c.IsComplete() {
+			m.sendOfferRecord(c, partner, 0, bodyFromOrigin, upload.Stream)
 		} else {
-			m.sendOffer(c)
+			m.sendOffer(c, partner, 0)
 		}
 	}
+	m.activateCopy(c)
 	if isNew {
 		m.announceReservation(c)
 	}
 	return c, nil
 }
 
-// Revise replaces the header and body of the item id on both drones. It calls the owner's HandleCopy.
+// Revise replaces the header and body of the item id on all its holders. It calls the owner's HandleCopy.
 func (m *Manager) Revise(id string, header, body []byte) {
 	if c := m.copies.Get(id); c != nil {
 		item := c.Item
 		item.Revision, item.Header, item.Body = c.Revision+1, header, body
 		m.replaceItem(c, item, len(body))
-		m.sendOffer(c)
+		for _, h := range c.holders {
+			m.sendOffer(c, h, 0)
+		}
 		m.completeCopy(c)
 	}
 }
 
-// Release deletes the copy of the item id and forwards receipt to the partner. The caller must have
+// Release deletes the copy of the item id and forwards receipt to its other holders. The caller must have
 // the destination's durable receipt. HandleRemoved is not called on this drone.
 func (m *Manager) Release(id string, receipt []byte) {
 	if c := m.copies.Get(id); c != nil {
-		m.sendRelease(c.partner.ID, c.Class, id, receipt)
+		m.forwardReceipt(c, receipt, 0)
 		m.rememberReceipt(id, receipt)
 		m.removeCopy(c, receipt)
 	}
 }
 
-// Tick writes the waiting copies, monitors partners and repairs copies.
+// ReplacePartner makes this drone the primary of the item id and partnerID its partner. The drone that this displaces
+// keeps its copy until the two have synced theirs.
+func (m *Manager) ReplacePartner(id string, partnerID mesh.NodeID) {
+	if c := m.copies.Get(id); c != nil {
+		m.sendOffer(c, m.assignPartner(c, partnerID), 0)
+	}
+}
+
+// RequestDistantHolder gives the item id its third holder as soon as it is confirmed.
+func (m *Manager) RequestDistantHolder(id string) {
+	if c := m.copies.Get(id); c != nil && !c.isWaiting && !m.config.Tuning.DisableDistantHolder {
+		c.isWaiting = true
+		m.unsettled.Set(id, c)
+	}
+}
+
+// Drain refuses new items, and takes this drone out of every assignment, so that its copies become surplus.
+func (m *Manager) Drain() {
+	m.isDraining = true
+	for id, c := range m.copies.All() {
+		m.unsettled.Set(id, c)
+	}
+}
+
+// IsDraining reports whether Drain has been called.
+func (m *Manager) IsDraining() bool { return m.isDraining }
+
+// Tick writes the waiting copies, monitors the other holders and repairs copies.
 func (m *Manager) Tick() {
 	m.writeIfDue()
 	m.parking.removeExpired(m.getNow())
 	m.repairer.scanCopies(m.getNow())
+	m.flushBatches()
 }

@@ -18,7 +18,7 @@ func (s *copyStore) findOrphans(deletions []store.Operation) {
 	if !isDamaged {
 		return
 	}
-	s.damageFlag = flagDamaged
+	s.absenceCause = causeDamaged
 	for _, c := range s.copies.All() {
 		owner, isSequenceOwner := s.owners[c.Protocol].(SequenceOwner)
 		for _, id := range c.Predecessors {

@@ -8,17 +8,16 @@ import (
 	"github.com/vuhara/swarmnet/internal/net/transfer"
 )
 
-// The first byte of a datagram is its type.
+// A datagram is a sequence of records. The first byte of a record is its type.
 const (
-	typeOffer   byte = iota + 1 // keep this item as my partner
-	typeState                   // what the sender knows of an item
+	typeOffer   byte = iota + 1 // hold this item
+	typeState                   // what the sender knows of its copy
+	typeAbsence                 // the sender has no copy
 	typeRelease                 // the destination's receipt
 	typePing
-	typePong
-	typeDiskProbe  // sync a write, and then answer
-	typeDiskSynced // that answer
-	typePairSearch // a flood with the IDs of items that may have another pair
-	typePairFound  // the sender is in such a pair
+	typePong   // the time of the ping, and the sender's position
+	typeSearch // a flood with the IDs of items that may have another set of holders
+	typeFound  // the sender is the primary of such a set
 )
 
 const (
@@ -30,20 +29,70 @@ const (
 	MaxPredecessors = 8
 )
 
-type stateFlags byte
+type stateFlags uint16
 
 const (
-	flagQuery     stateFlags = 1 << iota // answer with your state
-	flagAnswer                           // answers a query or an offer
-	flagSynced                           // the sender has synced the stated revision
-	flagElsewhere                        // the sender's copy is confirmed with a live partner other than you
-	flagAbsent                           // the sender has no copy; the pairing is yours, echoed
-	flagRefused                          // with flagAbsent: choose another drone
-	flagLeaving                          // the sender is draining; choose another drone
-	flagDamaged                          // with flagAbsent: the sender's disk may have lost the copy
+	flagQuery        stateFlags = 1 << iota // answer with your state
+	flagAnswer                              // answers a query
+	flagSynced                              // the sender has synced the stated revision
+	flagAcknowledged                        // Copy.mayBeAcknowledged
+	flagWaiting                             // Copy.isWaiting
+	flagOtherSet                            // Copy.mayHaveOtherSet
+	flagPartial                             // the sender's body is incomplete
+	flagLeaving                             // the sender is draining; choose another drone
+	flagAsk                                 // with flagQuery: the sender has a deletion round with the stated nonce
+	flagHave                                // with flagAnswer: the sender vouches in the round with the stated nonce
 )
 
-// bodySource says how an offered body reaches the partner.
+// state describes the sender's copy.
+type state struct {
+	id         string
+	class      mesh.Class // of the answer
+	revision   uint64
+	assignment assignment
+	flags      stateFlags
+	nonce      uint64 // sent only with flagAsk or flagHave
+}
+
+func (c *Copy) getState(class mesh.Class, flags stateFlags) state {
+	for _, entry := range [...]struct {
+		isSet bool
+		flag  stateFlags
+	}{{c.isSynced(), flagSynced}, {c.mayBeAcknowledged, flagAcknowledged}, {c.isWaiting, flagWaiting}, {c.mayHaveOtherSet, flagOtherSet}, {!c.IsComplete(), flagPartial}} {
+		if entry.isSet {
+			flags |= entry.flag
+		}
+	}
+	return state{id: c.ID, class: class, revision: c.Revision, assignment: c.assignment, flags: flags}
+}
+
+// appendView appends the fields that an offer's envelope lacks.
+func (s *state) appendView(buffer wire.Buffer) wire.Buffer {
+	buffer = s.assignment.appendTo(buffer.Byte(byte(s.class))).Uint(uint64(s.flags))
+	if s.flags&(flagAsk|flagHave) != 0 {
+		buffer = buffer.Fixed64(s.nonce)
+	}
+	return buffer
+}
+
+func readView(reader *wire.Reader, id string, revision uint64) state {
+	s := state{id: id, revision: revision, class: mesh.Class(reader.Byte()), assignment: readAssignment(reader), flags: stateFlags(reader.Uint())}
+	if s.flags&(flagAsk|flagHave) != 0 {
+		s.nonce = reader.Fixed64()
+	}
+	if s.class >= mesh.ClassCount {
+		reader.Fail()
+	}
+	return s
+}
+
+func (s *state) appendTo(buffer wire.Buffer) wire.Buffer {
+	return s.appendView(buffer.Byte(typeState).Text(s.id).Uint(s.revision))
+}
+
+func readState(reader *wire.Reader) state { return readView(reader, reader.Text(), reader.Uint()) }
+
+// bodySource says how an offered body reaches the holder.
 type bodySource byte
 
 const (
@@ -52,50 +101,21 @@ const (
 	bodyFromOrigin            // as a stream from the item's origin
 )
 
-// The flags of an encoded offer.
-const (
-	offerIsRepair = 1 << iota
-	offerMayHaveOtherPair
-)
-
-func (c *Copy) getOfferFlags() (flags byte) {
-	if c.mayBeAcknowledged {
-		flags |= offerIsRepair
-	}
-	if c.mayHaveOtherPair {
-		flags |= offerMayHaveOtherPair
-	}
-	return flags
-}
-
+// offer is a state together with its item.
 type offer struct {
 	Item
-	mayHaveOtherPair bool
-
-	pairing   pairing
-	isRepair  bool
-	isSynced  bool
+	state
 	source    bodySource
 	sizeBytes int
 	stream    transfer.StreamID
 }
 
-type state struct {
-	id        string
-	class     mesh.Class
-	flags     stateFlags
-	pairing   pairing
-	revision  uint64
-	recipient mesh.Incarnation // the only one that flagElsewhere releases; sent only with that flag
-}
-
 func readOffer(reader *wire.Reader) offer {
-	o := offer{Item: readEnvelope(reader), pairing: pairing(reader.Uint())}
-	flags := reader.Byte()
-	o.isRepair, o.mayHaveOtherPair, o.isSynced, o.source = flags&offerIsRepair != 0, flags&offerMayHaveOtherPair != 0, reader.Bool(), bodySource(reader.Byte())
+	o := offer{Item: readEnvelope(reader)}
+	o.state, o.source = readView(reader, o.ID, o.Revision), bodySource(reader.Byte())
 	o.Header, o.IsUrgent, o.Predecessors = bytes.Clone(o.Header), reader.Bool(), readPredecessors(reader)
 	if o.source == bodyInline {
-		o.Body = bytes.Clone(reader.Rest())
+		o.Body = bytes.Clone(reader.Bytes())
 		o.sizeBytes = len(o.Body)
 		return o
 	}
@@ -106,31 +126,22 @@ func readOffer(reader *wire.Reader) offer {
 	return o
 }
 
-func (c *Copy) getState(destination mesh.Peer, flags stateFlags) state {
-	if c.isSynced() {
-		flags |= flagSynced
-	}
-	if destination.ID != c.partner.ID && c.IsConfirmed() && len(c.partner.pingTimes) <= 1 {
-		flags |= flagElsewhere
-	}
-	return state{c.ID, c.Class, flags, c.pairing, c.Revision, destination.Incarnation}
+// absenceCause says why a drone has no copy.
+type absenceCause byte
+
+const (
+	causeUnknown absenceCause = iota
+	causeRefused              // it takes none; choose another drone
+	causeDamaged              // its disk may have lost the copy
+)
+
+// absence answers a query or an offer about an item that the sender lacks.
+type absence struct {
+	id         string
+	generation uint64 // of the assignment in that query or offer
+	cause      absenceCause
 }
 
-func (s state) appendTo(buffer wire.Buffer) wire.Buffer {
-	buffer = buffer.Byte(typeState).Text(s.id).Byte(byte(s.class)).Byte(byte(s.flags)).Uint(uint64(s.pairing)).Uint(s.revision)
-	if s.flags&flagElsewhere != 0 {
-		buffer = buffer.Fixed64(uint64(s.recipient))
-	}
-	return buffer
-}
-
-func readState(reader *wire.Reader) state {
-	s := state{id: reader.Text(), class: mesh.Class(reader.Byte()), flags: stateFlags(reader.Byte()), pairing: pairing(reader.Uint()), revision: reader.Uint()}
-	if s.flags&flagElsewhere != 0 {
-		s.recipient = mesh.Incarnation(reader.Fixed64())
-	}
-	if s.class >= mesh.ClassCount {
-		reader.Fail()
-	}
-	return s
+func readAbsence(reader *wire.Reader) absence {
+	return absence{reader.Text(), reader.Uint(), absenceCause(reader.Byte())}
 }

@@ -154,11 +154,18 @@ func (q *quotas) CheckAdmission(item *Item, bodyBytes int) error {
 	return nil
 }
 
-// canAcceptOffer applies the quotas to a new item and only the capacity to a repair.
-func (q *quotas) canAcceptOffer(offered *offer) bool {
-	if !offered.isRepair {
+// canAcceptOffer applies the quotas to a new item and only the capacity to a repair. A third copy that is not urgent
+// needs a drone that is under half full, so that it keeps out neither of those.
+func (q *quotas) canAcceptOffer(offered *offer, isDistant bool) bool {
+	sixteenths := int64(16)
+	switch {
+	case offered.flags&flagAcknowledged == 0:
 		return q.CheckAdmission(&offered.Item, offered.sizeBytes) == nil
+	case isDistant && offered.Class == mesh.ClassUrgent && offered.sizeBytes <= smallItemBytes:
+		sixteenths = 13
+	case isDistant:
+		sixteenths = 8
 	}
-	freeBytes := min(q.getUsage(&offered.Item).getFreeBytes(16), q.getStoreFreeBytes(&offered.Item))
+	freeBytes := min(q.getUsage(&offered.Item).getFreeBytes(sixteenths), q.getStoreFreeBytes(&offered.Item))
 	return !q.isDraining && getChargeBytes(&offered.Item, offered.sizeBytes) <= freeBytes
 }

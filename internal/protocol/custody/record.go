@@ -14,11 +14,10 @@ import (
 // A copy is stored as the whole pieces of its body, which are written while it arrives, and then one record.
 // The store syncs writes in order, so a synced record implies its pieces. Pieces without a record are garbage.
 const (
-	// keyPrefix precedes the item ID. The value is the pairing, the partner, the envelope and the rest of the
-	// body. If there are pieces or predecessors, it starts with a zero, which no pairing is, the count of the
-	// pieces and the IDs of the predecessors.
-	// A later pairing is not written: after a restart the recorded partner is only the first to be asked.
+	// keyPrefix precedes the item ID. The value is recordTag, a recordHead, the envelope and the rest of the body.
 	keyPrefix = "custody/"
+	// recordTag distinguishes this layout from that of the formats 1 to 4, which starts with 0 or a number above mesh.MaxDroneID.
+	recordTag = 1
 	// piecePrefix precedes the index of the piece and the item ID.
 	piecePrefix = "custody-piece/"
 	pieceBytes  = 32 << 10
@@ -31,6 +30,37 @@ type storedPieces struct {
 	streamedCount int
 	// hasRecord ends the streaming: the pieces of a record are only replaced together with it.
 	hasRecord bool
+}
+
+// recordHead is what a record has before the envelope. A later assignment is not written: after a restart, the
+// recorded holders are only the first to be asked.
+type recordHead struct {
+	pieceCount   int
+	predecessors []string
+	assignment   assignment
+	isWaiting    bool
+}
+
+// readRecordHead reads the head of a record of any format on the drone self.
+func readRecordHead(reader *wire.Reader, self mesh.NodeID) (head recordHead) {
+	first := reader.Uint()
+	if first <= recordTag {
+		head.pieceCount, head.predecessors = reader.Size(), readPredecessors(reader)
+	}
+	switch first {
+	case recordTag:
+		head.assignment, head.isWaiting = readAssignment(reader), reader.Bool()
+		return head
+	case 0:
+		first = reader.Uint()
+	}
+	// The formats 1 to 4 have a number whose quotient is the generation and whose remainder is the primary, and then the other drone.
+	const divisor = uint64(mesh.MaxDroneID) + 1
+	head.assignment = assignment{generation: first / divisor, primary: reader.Node(), partner: self}
+	if mesh.NodeID(first%divisor) == self {
+		head.assignment.primary, head.assignment.partner = self, head.assignment.primary
+	}
+	return head
 }
 
 func formatPieceKey(id string, index int) string {
@@ -71,10 +101,12 @@ func (c *Copy) appendWrites(operations []store.Operation) []store.Operation {
 
 	rest := c.Body[pieceCount*pieceBytes:]
 	record := make(wire.Buffer, 0, 48+len(c.ID)+len(c.Header)+len(rest))
-	if pieceCount > 0 || len(c.predecessors) > 0 {
-		record = c.appendPredecessors(record.Uint(0).Size(pieceCount))
+	stored := c.assignment
+	if c.IsPrimary() {
+		stored.partner = c.partnerID // a restart needs a drone to ask
 	}
-	record = append(c.appendEnvelope(record.Uint(uint64(c.pairing)).Node(c.partner.ID)), rest...)
+	record = stored.appendTo(c.appendPredecessors(record.Uint(recordTag).Size(pieceCount))).Bool(c.isWaiting)
+	record = append(c.appendEnvelope(record), rest...)
 	return append(operations, store.Operation{Key: keyPrefix + c.ID, Value: record})
 }
 
@@ -85,7 +117,7 @@ func (c *Copy) appendPieceDeletions(operations []store.Operation, firstIndex int
 	return operations
 }
 
-// recoverCopies loads the store once. Recovered copies are unconfirmed until their partner answers, which
+// recoverCopies loads the store once. Recovered copies are unconfirmed until another holder answers, which
 // also sends a lost copy again.
 func (s *copyStore) recoverCopies() {
 	if s.isRecovered {
@@ -117,19 +149,15 @@ func (s *copyStore) recoverCopies() {
 	s.findOrphans(lostRecords)
 	s.linkRecovered()
 	for _, c := range s.copies.All() {
-		s.owners[c.Protocol].HandleCopy(c)
+		s.announceCopy(c)
 	}
 }
 
 // recoverCopy registers the copy of record, and removes its pieces from unusedPieces.
 func (s *copyStore) recoverCopy(record []byte, unusedPieces map[string][]byte) error {
-	reader, pieceCount := wire.NewReader(record), 0
-	storedPairing := pairing(reader.Uint())
-	var predecessors []string
-	if storedPairing == 0 {
-		pieceCount, predecessors, storedPairing = reader.Size(), readPredecessors(reader), pairing(reader.Uint())
-	}
-	partnerID, item := reader.Node(), readEnvelope(reader)
+	reader := wire.NewReader(record)
+	head, item := readRecordHead(reader, s.config.Environment.Self.ID), readEnvelope(reader)
+	pieceCount := head.pieceCount
 	var parts [][]byte
 	for index := range pieceCount {
 		parts = append(parts, unusedPieces[formatPieceKey(item.ID, index)])
@@ -140,7 +168,7 @@ func (s *copyStore) recoverCopy(record []byte, unusedPieces map[string][]byte) e
 	for index := range pieceCount {
 		delete(unusedPieces, formatPieceKey(item.ID, index))
 	}
-	item.Body, item.Predecessors = reader.Rest(), predecessors
+	item.Body, item.Predecessors = reader.Rest(), head.predecessors
 	if pieceCount > 0 {
 		item.Body = slices.Concat(append(parts, item.Body)...)
 	}
@@ -150,8 +178,8 @@ func (s *copyStore) recoverCopy(record []byte, unusedPieces map[string][]byte) e
 	c := s.createCopy(item, len(item.Body))
 	c.bodyState, c.isOnDisk, c.mayBeAcknowledged, c.isRecovered = bodySynced, true, true, true
 	c.pieces = storedPieces{count: pieceCount, hasRecord: true}
-	s.setPartner(c, partnerID, storedPairing)
-	c.pairingIndex, c.isFirstAttempt, c.mayHaveOtherPair = 0, true, true
+	c.isWaiting, c.mayHaveOtherSet, c.isDormant = head.isWaiting, true, head.assignment.distant == c.self
+	s.setAssignment(c, head.assignment)
 	s.config.Environment.Record(audit.Event{Kind: audit.Synced, Item: c.ID})
 	return nil
 }

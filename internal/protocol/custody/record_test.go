@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/net/transfer"
 	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
@@ -124,5 +125,37 @@ func TestCopyWithARefusedPieceIsNotReportedAndIsSentAgain(t *testing.T) {
 		require.True(t, f.RunUntil(time.Minute, func() bool { return f.receiver.Get(itemID) != nil && f.receiver.Get(itemID).isSynced() }))
 		require.EqualValues(t, 1, f.receiver.Environment.Counters["custody_write_failures"])
 		require.Equal(t, f.body, f.recoverBody())
+	}
+}
+
+// The formats 1 to 4 stored a pairing, which is a generation and the primary, and then the other drone.
+func TestRecordsOfEarlierFormatsOpenAndAreConfirmedWithoutAnOffer(t *testing.T) {
+	for _, bodyBytes := range []int{100, 2*pieceBytes + 100} {
+		s := newTestSwarm(t, 3, Tuning{})
+		s.body = make([]byte, bodyBytes)
+		item, pair := s.newItem(itemID, 0), [2]mesh.NodeID{mesh.DroneID(2), mesh.DroneID(0)}
+		for index, id := range pair {
+			var operations []store.Operation
+			var record wire.Buffer
+			if pieceCount := bodyBytes / pieceBytes; pieceCount > 0 {
+				operations = append(operations, newPieceWrite(itemID, s.body, 0), newPieceWrite(itemID, s.body, 1))
+				record = record.Uint(0).Size(pieceCount).Text("")
+			}
+			record = item.appendEnvelope(record.Uint(3<<14 | uint64(pair[0])).Node(pair[1-index]))
+			operations = append(operations, store.Operation{Key: keyPrefix + itemID, Value: append(record, s.body[bodyBytes-100:]...)})
+			s.drones[id.Index()].Store.Write(func(err error) { require.NoError(t, err) }, operations...)
+			s.drones[id.Index()].OnTick = nil
+		}
+		s.Run(time.Second)
+		s.Filter = func(datagram harness.Datagram) bool {
+			require.NotEqual(t, typeOffer, datagram.Payload[0])
+			return true
+		}
+		for _, id := range pair {
+			s.startDrone(s.drones[id.Index()].Restart())
+		}
+		for _, holder := range s.waitForPair(time.Second) {
+			require.Equal(t, assignment{generation: 3, primary: pair[0], partner: pair[1]}, holder.Get(itemID).assignment)
+		}
 	}
 }

@@ -13,6 +13,8 @@ const (
 	minTrialInterval    = 250 * time.Millisecond
 	trialBytesPerSecond = 100_000
 	refusalRetention    = 3 * queryMaxInterval
+	// A third copy has no time limit and travels far, so its trials are distantTrialFactor times as rare.
+	distantTrialFactor = 20
 )
 
 // refusalKey names the repairs that a drone treats alike.
@@ -20,10 +22,11 @@ type refusalKey struct {
 	drone     mesh.NodeID
 	protocol  mesh.Protocol
 	sizeClass int
+	isDistant bool
 }
 
 func (c *Copy) getRefusalKey(drone mesh.NodeID) refusalKey {
-	return refusalKey{drone, c.Protocol, bits.Len64(uint64(c.chargeBytes))}
+	return refusalKey{drone, c.Protocol, bits.Len64(uint64(c.chargeBytes)), c.IsPrimary() && c.IsConfirmed() && drone != c.partnerID}
 }
 
 // markRefused starts the backoff of c, unless it has one.
@@ -35,9 +38,14 @@ func (c *Copy) markRefused(now time.Duration) {
 
 // suspendOffers postpones the repairs like c to drone.
 func (t *copyTable) suspendOffers(c *Copy, drone mesh.NodeID) {
-	if c.mayBeAcknowledged {
-		t.trialTimes[c.getRefusalKey(drone)] = t.getNow() + minTrialInterval + time.Duration(min(len(c.Body), maxInlineBytes))*time.Second/trialBytesPerSecond
+	if !c.mayBeAcknowledged {
+		return
 	}
+	key, interval := c.getRefusalKey(drone), minTrialInterval+time.Duration(min(len(c.Body), maxInlineBytes))*time.Second/trialBytesPerSecond
+	if key.isDistant {
+		interval *= distantTrialFactor
+	}
+	t.trialTimes[key] = t.getNow() + interval
 }
 
 func (t *copyTable) areOffersSuspended(c *Copy, drone mesh.NodeID) bool {
@@ -54,6 +62,9 @@ func (t *copyTable) recordTrial(c *Copy, drone mesh.NodeID) {
 
 // scheduleRetry is called when no neighbor takes c. The jitter varies the copy that makes the next trial.
 func (t *copyTable) scheduleRetry(c *Copy, now time.Duration) {
-	delay := min(max((now-c.refusedAt)/2, queryMinInterval), queryMaxInterval)
+	delay := queryMinInterval
+	if c.wasRefused {
+		delay = min(max((now-c.refusedAt)/2, delay), queryMaxInterval)
+	}
 	c.retryAt = now + delay + time.Duration(t.config.Environment.Random.Int64N(int64(delay/4)))
 }

@@ -12,8 +12,6 @@ const (
 	scanInterval = 10 * time.Millisecond
 	// maxActionsPerScan bounds the time that one scan takes from the event loop.
 	maxActionsPerScan = 512
-	// An item of up to maxShortBytes is repaired before the larger ones of its class from other origins.
-	maxShortBytes = 4 << 10
 	// repairDueTime ranks the stream of an unacknowledged copy among uploads.
 	repairDueTime = 2 * time.Second
 
@@ -21,122 +19,84 @@ const (
 	queryMaxInterval = time.Second
 	// maxConfirmationDelay keeps an estimate from a stalled link from postponing a repair beyond its 5 s.
 	maxConfirmationDelay = 1500 * time.Millisecond
-	// confirmTimeout replaces a partner that answers but does not sync a delivered body. One that is alive
+	// confirmTimeout replaces a holder that answers but does not sync a delivered body. One that is alive
 	// and does not answer is busy, and a repair would only add load, so it gets busyTimeout.
 	confirmTimeout, busyTimeout = 3 * time.Second, 12 * time.Second
-	// firstRepairTimeout replaces confirmTimeout for the first choice after a partner's death, whose detection took most of the 5 s.
-	firstRepairTimeout = time.Second
+	// hedgeDelay is how long a repair may take to arrive, and then to be synced, before another lane may carry it too.
+	hedgeDelay = 2 * laneTargetDelay
 	// reservationTimeout ends a copy whose body is incomplete and whose senders are silent.
 	reservationTimeout = 1500 * time.Millisecond
-	// stallTimeout ends it although a sender is heard, because two partners with partial bodies can be
+	// stallTimeout ends it although a sender is heard, because two holders with partial bodies can be
 	// each other's only sender.
 	stallTimeout       = 30 * time.Second
 	maxIncomingStreams = 4
-
-	// Confirmed copies are queried rarely, to find those that a newer pair has superseded. Repair after
-	// a crash does not depend on it: pings reveal a dead or restarted partner.
-	verifyMinInterval = 2 * time.Second
-	verifyMaxInterval = time.Minute
-	maxVerifiedCount  = 256 // in one pass
+	// drainMinAge lets a young copy on a draining drone finish and be released instead of moved.
+	drainMinAge = time.Second
 )
 
-// repairer queries partners, and replaces those that do not confirm their copies.
+// repairer queries the holders of the unsettled copies, replaces those that fail, and fills vacancies.
 type repairer struct {
 	*copyStore
-	repairPacer
-	pairSearch
-	scanAt, verifyAt, lostQueryAt time.Duration
+	search           search
+	scanAt, reviewAt time.Duration
+	scanCount        uint64
+	isScanNeeded     bool // the latest scan sent something, or left a copy waiting for a lane
+	wasUrgentFirst   bool // rankUrgent had the first turn in the latest scan that sent something
+
+	// These belong to one scan.
+	actionCount  int
+	candidates   candidateLists
+	queue        repairQueue
+	hasFullLanes [mesh.ClassCount]bool // no neighbor's lane of that class is free
 }
 
-// scanRank orders the copies of a scan, because all repairs toward a drone share one budget, and can share one queue.
-type scanRank uint8
-
-const (
-	rankShortUrgent scanRank = iota // messages such as maydays
-	rankUrgent
-	rankShort
-	rankOther
-	rankPicture
-	rankCount
-)
-
-// messageSource names the messages of one origin and class, which may be useless without the earlier ones.
-type messageSource struct {
-	origin mesh.NodeID
-	class  mesh.Class
-}
-
-// rankCopy must be called in the order of the copies. It records in hasLargeMessage the sources whose later messages count as large.
-func rankCopy(c *Copy, hasLargeMessage map[messageSource]bool) scanRank {
-	source, isJob := messageSource{c.Origin, c.Class}, c.Protocol == mesh.ProtocolJob
-	if !isJob && len(c.Header)+len(c.Body) > maxShortBytes {
-		hasLargeMessage[source] = true
-	}
-	switch isShort := !isJob && !hasLargeMessage[source]; {
-	case c.Class == mesh.ClassBackground:
-		return rankPicture
-	case !c.mayBeAcknowledged || c.findLeader() != nil: // a copy stays behind its leader
-		return rankOther
-	case c.Class == mesh.ClassUrgent && isShort:
-		return rankShortUrgent
-	case c.Class == mesh.ClassUrgent:
-		return rankUrgent
-	case isShort:
-		return rankShort
-	}
-	return rankOther
-}
-
-// visitUnsettled yields the unsettled copies by their rank, and otherwise in their order.
-func (r *repairer) visitUnsettled(yield func(*Copy) bool) {
-	hasRank := [rankCount]bool{rankShortUrgent: true}
-	for rank := range rankCount {
-		if !hasRank[rank] {
-			continue
-		}
-		hasLargeMessage := map[messageSource]bool{}
-		for _, c := range r.unsettled.All() {
-			currentRank := rankCopy(c, hasLargeMessage)
-			hasRank[currentRank] = true
-			if currentRank == rank && !yield(c) {
-				return
-			}
-		}
-	}
-}
-
-// scanCopies advances the unsettled copies and the partners' timers, at most once in scanInterval.
+// scanCopies advances the unsettled copies and the peers' timers, at most once in scanInterval.
 func (r *repairer) scanCopies(now time.Duration) {
-	if now < r.scanAt && r.isRecovered {
-		return
-	}
-	r.scanAt = now + scanInterval
-	r.recoverCopies()
-	r.beginScan()
-	actionCount := 0
-	for c := range r.visitUnsettled {
-		r.streamPieces(c)
-		if !c.sharesSync() || now-c.pairedAt > maxWriteInterval {
-			c.partner.isAwaited = true
+	if now >= r.scanAt || !r.isRecovered {
+		r.scanAt, r.isScanNeeded = now+scanInterval, false
+		r.recoverCopies()
+		if now >= r.reviewAt {
+			r.reviewAt = now + reviewInterval
+			r.reviewCopies(now)
 		}
-		if r.repairCopy(c, now) {
-			actionCount++
-			if actionCount == maxActionsPerScan {
-				break
-			}
+		if r.unsettled.Len() > 0 {
+			r.advanceUnsettled(now)
 		}
+		r.monitorPeers(now)
 	}
-	actionCount += r.repeatOverdueOffers(now, maxActionsPerScan-actionCount)
-	if actionCount > 0 || len(r.fullQueues) > 0 {
+	if r.isScanNeeded {
 		r.config.Environment.WakeBy(r.scanAt)
 	}
-	r.monitorPartners(now)
-	if now >= r.verifyAt {
-		r.verifyAt = now + verifyMinInterval/4
-		r.verifyCopies(now)
-		r.queryLostPartners(now)
-		r.searchOtherPairs(now)
+}
+
+func (r *repairer) advanceUnsettled(now time.Duration) {
+	r.scanCount++
+	r.actionCount, r.candidates, r.hasFullLanes = 0, candidateLists{}, [mesh.ClassCount]bool{}
+	for _, c := range r.unsettled.All() {
+		r.advanceCopy(c, now)
 	}
+	if r.queue.isEmpty() {
+		return
+	}
+	r.candidates = r.newCandidateLists()
+	r.queue.visitCopies(r.wasUrgentFirst, func(c *Copy) {
+		if r.actionCount < maxActionsPerScan && !c.isRemoved() {
+			r.serveCopy(c, now)
+		}
+	})
+	r.wasUrgentFirst = r.wasUrgentFirst != (r.actionCount > 0)
+	// A hedge takes only what the vacancies have left of a lane. The latest goes first, so that two lanes behind one
+	// bottleneck do not carry the same item at the same time.
+	for _, c := range slices.Backward(r.queue.hedges) {
+		if r.actionCount < maxActionsPerScan && r.hasFreeLane(mesh.ClassRepair) {
+			if id, _ := r.findFreeLane(c, r.candidates.getNeighbors(), true); id != 0 && c.needsHedge(r.scanCount) {
+				r.countEvent("custody_offers_repeated")
+				r.offerRepair(c, id)
+			}
+		}
+	}
+	r.isScanNeeded = r.isScanNeeded || r.actionCount > 0 || len(r.queue.hedges) > 0
+	r.queue.reset()
 }
 
 // isAbandoned reports whether the incomplete body of c will not arrive.
@@ -148,118 +108,204 @@ func (c *Copy) isAbandoned(now time.Duration) bool {
 		!slices.ContainsFunc(c.incoming, func(i *transfer.Incoming) bool { return now-i.GetHeardAt() < reservationTimeout })
 }
 
-// repairCopy advances one unsettled copy and reports whether it sent anything.
-func (r *repairer) repairCopy(c *Copy, now time.Duration) bool {
+// advanceCopy applies the timeouts of c, and queues it if it needs a lane.
+func (r *repairer) advanceCopy(c *Copy, now time.Duration) {
+	r.streamPieces(c)
 	if !c.IsComplete() && c.isAbandoned(now) {
 		r.countEvent("custody_reservations_expired")
 		r.dropCopy(c, nil)
-		return false
+		return
 	}
-	if c.IsConfirmed() && c.mergeDrone != 0 {
-		return r.mergePairs(c)
-	}
-	if c.IsConfirmed() {
-		return r.advanceHandOver(c, now)
-	}
-	if c.partnerState == partnerAwaited && !r.orphans.Has(c) {
-		if c.mayBeAcknowledged && c.answeredAt > c.pairedAt && now-c.pairedAt > firstRepairTimeout/2 {
-			r.probeDisks(now) // the partner may time out
-		}
-		// A pairing that was read from disk was probably confirmed, so its partner is asked whatever the leader does.
-		switch leader := c.findLeader(); {
-		case r.isPartnerFailing(c, now):
-			r.requestPartner(c, true)
-		case leader == nil || c.pairingIndex == 0:
-		case c.isBehind(leader):
-			r.requestPartner(c, false)
-		case leader.partner == c.partner && max(c.pairedAt, c.answeredAt) >= c.partner.stateLostAt:
-			c.queryAt = max(c.queryAt, now+queryMinInterval)
-		}
-	}
-	r.recordQueuedOffer(c, now)
-	if now < c.queryAt || c.partnerState == partnerNeeded && c.wasRefused && now < c.retryAt || !r.hasBudget(c) {
-		return false
-	}
-	if c.bodyState == bodyWriteFailed {
+	if c.bodyState == bodyWriteFailed && now >= c.rewriteAt {
 		r.writeCopies(c)
 	}
-	// A secondary with a partial body has no other source for the rest, so it waits or expires.
-	if c.partnerState == partnerNeeded && (c.IsComplete() || c.IsPrimary()) {
-		switch partnerID, mustWait := r.chooseReplacement(c, c.rejected); {
-		case mustWait:
-			return false
-		case partnerID != 0:
-			r.offerRepair(c, partnerID)
-			return true
-		}
-		if c.wasRefused {
-			r.scheduleRetry(c, now)
-		}
-		c.rejected = nil
-		if r.areOffersSuspended(c, c.partner.ID) {
-			return false
-		}
+	for index := 0; index < len(c.holders); index++ { // a holder that a removal moves forward waits for the next scan
+		r.monitorHolder(c, c.holders[index], now)
 	}
-	return !r.awaitOfferDelivery(c, now) && r.queryPartner(c, now)
+	if !c.IsConfirmed() && !r.orphans.Has(c) {
+		r.followLeader(c, now)
+	}
+	if c.IsPrimary() || c.assignment.partner == c.self {
+		r.activateCopy(c)
+	}
+	r.announceConfirmation(c)
+	if c.isRemoved() || !r.unsettled.Has(c.ID) {
+		return
+	}
+	if r.isDraining && c.IsConfirmed() && now >= c.createdAt+drainMinAge {
+		r.setAssignment(c, c.assignment.withoutDrone(c.self))
+	}
+	isDue := c.needsPartner() && now >= c.retryAt || c.isWaiting && c.IsPrimary() && c.IsConfirmed()
+	if isDue || slices.ContainsFunc(c.holders, func(h *holder) bool { return c.awaitsAnswer(h) && now >= h.queryAt }) {
+		r.queue.addCopy(c)
+	}
+	if c.needsHedge(r.scanCount) {
+		r.queue.hedges = append(r.queue.hedges, c)
+	}
 }
 
-func (r *repairer) replacePartner(c *Copy, partnerID mesh.NodeID) {
-	r.countEvent("custody_repairs")
-	r.spendBudget(c, c.chargeBytes)
-	r.recordTrial(c, partnerID)
-	c.usesRepairClass = r.needsRepairClass(c, partnerID)
-	r.updateUrgentLead(c)
-	r.pairWith(c, partnerID)
-}
+// awaitsAnswer reports whether the repairer queries h.
+func (c *Copy) awaitsAnswer(h *holder) bool { return !h.isConfirmed || !h.isInformed || c.isSurplus() }
 
-// queryPartner schedules the next attempt for c, and reports whether it has asked the partner for its state.
-func (r *repairer) queryPartner(c *Copy, now time.Duration) bool {
-	c.queryAt = now + max(min((now-c.pairedAt)/2, queryMaxInterval), r.getConfirmationDelay(c))
-	if c.partner.isSuspect {
-		return false // the pings will show when it answers again
+// monitorHolder confirms h once it is trusted, notes an overdue repair, and removes h if it has failed.
+func (r *repairer) monitorHolder(c *Copy, h *holder, now time.Duration) {
+	if r.confirmHolder(c, h); h.isConfirmed {
+		return
 	}
-	if !c.IsComplete() && !r.isDraining && (!c.IsPrimary() || c.answeredAt > c.pairedAt) {
-		return false // the offer has arrived, and no confirmation can precede the body
+	h.isAwaited = h.isAwaited || !c.sharesSync() || now-h.awaitedAt > maxWriteInterval || h.syncedBy != 0
+	isStreaming := h.outgoing != nil && !h.outgoing.IsDelivered()
+	if h.outgoing != nil && !isStreaming {
+		r.recordArrival(h)
+		h.outgoing = nil
 	}
-	if c.isFirstAttempt && r.needsRepairClass(c, c.partner.ID) { // a later query could overtake an offer
-		c.usesRepairClass = true
-	}
-	r.spendBudget(c, copyOverheadBytes)
-	r.countEvent("custody_queries")
-	flags := flagQuery
-	if r.isDraining {
-		flags |= flagLeaving
-		if !c.isRequestSent && c.IsConfirmed() {
-			c.isRequestSent, c.requestedAt = true, now
+	if h.isRepair && now-h.offeredAt > hedgeDelay {
+		limit := hedgeDelay + 2*r.config.Store.GetSyncDelay()
+		if !c.isInline() {
+			limit += 2 * r.getBestAirtime(len(c.Body))
+		}
+		if now-max(h.offeredAt, h.arrivedAt) > limit {
+			h.overdueScan, h.getLane(mesh.ClassRepair).overdueScan = r.scanCount, r.scanCount
 		}
 	}
-	r.sendState(c.partner.Peer, c, flags)
-	return true
+	if isStreaming {
+		h.awaitedAt = max(h.awaitedAt, h.outgoing.GetHeardAt())
+	}
+	isUnsynced := h.answeredAt > h.awaitedAt && now-max(h.awaitedAt, h.arrivedAt) > confirmTimeout
+	switch {
+	case r.orphans.Has(c):
+	case h.isSuspect:
+		c.mayHaveOtherSet = true
+		r.loseHolder(c, h, false)
+	case c.IsComplete() && (isUnsynced || now-h.awaitedAt > busyTimeout):
+		if h.ID == c.assignment.distant {
+			r.suspendOffers(c, h.ID)
+		}
+		r.loseHolder(c, h, true)
+	}
 }
 
-func (r *repairer) isPartnerFailing(c *Copy, now time.Duration) bool {
-	if c.outgoing != nil && !c.outgoing.IsDelivered() {
-		c.pairedAt = max(c.pairedAt, c.outgoing.GetHeardAt())
+// getBestAirtime returns the time that sizeBytes should take on the fastest link.
+func (r *repairer) getBestAirtime(sizeBytes int) time.Duration {
+	airtime := busyTimeout
+	for _, link := range r.config.Network.GetDroneLinks() {
+		airtime = min(airtime, link.GetAirtime(sizeBytes))
 	}
-	timeout, deliveredAt := confirmTimeout, max(c.pairedAt, c.inTransitAt)
-	if c.wasOnTwoDrones && len(c.rejected) == 1 && slices.Contains(c.lostPartners, c.rejected[0]) {
-		// A disk that confirms other copies has a backlog and has not stalled.
-		timeout = min(timeout, max(c.partner.confirmedAt-deliveredAt, 0)+firstRepairTimeout+2*r.config.Store.GetSyncDelay())
-	}
-	return c.partner.isSuspect || c.IsComplete() && (now-c.pairedAt > busyTimeout || c.answeredAt > c.pairedAt && now-deliveredAt > timeout)
+	return airtime
 }
 
-func (r *repairer) verifyCopies(now time.Duration) {
-	budget := maxVerifiedCount
-	for _, c := range r.copies.All() {
-		if c.IsConfirmed() && now >= c.queryAt && !r.isDraining {
-			c.queryAt = now + min(max(now-c.createdAt, verifyMinInterval), verifyMaxInterval)
-			c.closeIncoming()
-			r.sendStateInClass(c.partner.Peer, c, flagQuery, c.Class)
-			budget--
-			if budget == 0 {
-				return
+// needsHedge reports whether another lane should carry the repair of c. Each overdue offer allows one more, so their number
+// doubles while disks stall. A large body has at most two streams.
+func (c *Copy) needsHedge(scanCount uint64) bool {
+	offerCount, overdueCount := 0, 0
+	for _, h := range c.holders {
+		if h.isRepair {
+			offerCount++
+			if h.overdueScan == scanCount {
+				overdueCount++
 			}
 		}
+	}
+	return offerCount < 2*overdueCount && (c.isInline() || offerCount < 2) && c.findLeader() == nil
+}
+
+// serveCopy sends what the queued copy c needs, as far as the lanes allow.
+func (r *repairer) serveCopy(c *Copy, now time.Duration) {
+	if c.needsPartner() && now >= c.retryAt {
+		r.replacePartner(c, now)
+	} else if c.IsConfirmed() {
+		r.offerThirdCopy(c)
+	}
+	for _, h := range c.holders {
+		if c.awaitsAnswer(h) && now >= h.queryAt {
+			r.queryHolder(c, h, now)
+		}
+	}
+}
+
+// hasFreeLane reports false if there are neighbors, and none has a free lane of class.
+func (r *repairer) hasFreeLane(class mesh.Class) bool {
+	if neighbors := r.candidates.getNeighbors(); !r.hasFullLanes[class] && len(neighbors) > 0 {
+		r.hasFullLanes[class] = !slices.ContainsFunc(neighbors, func(id mesh.NodeID) bool { return r.isLaneFree(r.getPeer(id).getLane(class)) })
+	}
+	r.isScanNeeded = r.isScanNeeded || r.hasFullLanes[class]
+	return !r.hasFullLanes[class]
+}
+
+func (r *repairer) replacePartner(c *Copy, now time.Duration) {
+	if c.findLeader() == nil && !r.hasFreeLane(c.getRepairClass()) {
+		return
+	}
+	switch partnerID, mustWait := r.chooseReplacement(c); {
+	case partnerID != 0:
+		r.offerRepair(c, partnerID)
+	case mustWait:
+		r.isScanNeeded = true
+	default:
+		r.scheduleRetry(c, now)
+		c.rejected = nil
+	}
+}
+
+// offerRepair makes id the partner of c. A drone that may have the item is only queried.
+func (r *repairer) offerRepair(c *Copy, id mesh.NodeID) {
+	r.countEvent("custody_repairs")
+	r.recordTrial(c, id)
+	mayHaveCopy := c.findLeader() == nil && c.IsComplete() && (slices.Contains(c.formerHolders, id) || id == c.assignment.distant)
+	h := r.assignPartner(c, id)
+	h.isRepair, h.offeredAt = c.mayBeAcknowledged && c.IsComplete(), r.getNow()
+	if !mayHaveCopy {
+		r.offerInLane(c, h)
+	}
+}
+
+func (r *repairer) offerThirdCopy(c *Copy) {
+	id, mustWait := r.chooseDistantHolder(c)
+	if id == 0 || !r.isLaneFree(r.getPeer(id).getLane(c.getDistantClass())) {
+		r.isScanNeeded = r.isScanNeeded || id != 0 || mustWait
+		return
+	}
+	r.recordTrial(c, id)
+	mayHaveCopy := slices.Contains(c.formerHolders, id)
+	if r.setAssignment(c, c.assignment.withDistant(id)); !mayHaveCopy {
+		r.offerInLane(c, c.findHolder(id))
+	}
+}
+
+// offerInLane sends an offer that h answers on arrival, so that no disk sets the pace of its lane.
+func (r *repairer) offerInLane(c *Copy, h *holder) {
+	r.actionCount++
+	body, _ := c.GetPrefix()
+	r.enterLane(h.getLane(c.getClassToward(h.ID)), h, len(c.Header)+len(body))
+	r.sendOffer(c, h, flagQuery)
+}
+
+// queryHolder asks h for its state, and schedules the next attempt.
+func (r *repairer) queryHolder(c *Copy, h *holder, now time.Duration) {
+	class := c.getClassToward(h.ID)
+	switch l := h.getLane(class); {
+	case h.isSuspect: // the pings will show when it answers again
+	case !c.IsComplete() && !c.isSurplus() && (!c.IsPrimary() || h.answeredAt > h.awaitedAt):
+		// The offer has arrived, and no confirmation can precede the body.
+	case h.lane != nil && h.outgoing == nil && r.config.Network.HasUnacknowledged(h.ID, h.lane.class, h.sentAt):
+		h.queryAt = now + queryMinInterval // the query would overtake an offer that the link is still retransmitting
+		return
+	case h.lane == nil && !r.isLaneFree(l):
+		r.isScanNeeded = true
+		return
+	default:
+		r.countEvent("custody_queries")
+		r.actionCount++
+		if h.lane == nil {
+			r.enterLane(l, h, 0)
+		}
+		if c.isSurplus() {
+			r.sendAsk(c, now)
+		} else {
+			r.sendState(h.ID, class, c, flagQuery)
+		}
+	}
+	h.queryAt = now + max(min((now-h.awaitedAt)/2, queryMaxInterval), r.getConfirmationDelay(c, h))
+	if c.isSurplus() && h.isConfirmed {
+		h.queryAt = max(h.queryAt, now+min(now-h.awaitedAt, roundTimeout/2)) // the primary reports when it is ready to vouch
 	}
 }

@@ -112,7 +112,7 @@ func TestRepairProceedsAtTheRateOfTheLink(t *testing.T) {
 	}
 }
 
-func TestHandOverProceedsAtTheRateOfTheLink(t *testing.T) {
+func TestDrainProceedsAtTheRateOfTheLink(t *testing.T) {
 	for _, shape := range backlogShapes {
 		t.Run(fmt.Sprint(shape), func(t *testing.T) {
 			s := newTestSwarm(t, 3, Tuning{})
@@ -124,17 +124,17 @@ func TestHandOverProceedsAtTheRateOfTheLink(t *testing.T) {
 	}
 }
 
-func TestHandOverPassesAPartnerWithoutAnotherNeighbor(t *testing.T) {
+func TestDrainPassesAPartnerWithoutAnotherNeighbor(t *testing.T) {
 	s := newTestSwarm(t, 5, Tuning{})
 	s.storeOnFirstPair(5, 100)
 	leaving := s.drones[1]
-	for _, leafIndex := range []int{0, 2} {
-		s.Isolate(mesh.DroneID(leafIndex))
-		s.Connect(mesh.DroneID(leafIndex), leaving.Environment.Self.ID)
-	}
+	s.Isolate(mesh.DroneID(0))
+	s.Connect(mesh.DroneID(0), leaving.Environment.Self.ID)
 	leaving.Drain()
-	s.requireSettled(repairTimeout, 10, s.drones[3:]...)
-	s.requireSettled(time.Second, 0, s.drones[:3]...)
+	s.requireSettled(repairTimeout, 0, leaving)
+	s.requireSettled(time.Second, 10, s.drones...)
+	leaving.Crash()
+	s.requireSettled(repairTimeout, 10, s.drones[2:]...)
 }
 
 func TestSequenceIsOfferedAgainWithItsFirstCopy(t *testing.T) {
@@ -295,7 +295,7 @@ func TestRepairFindsTheOnlyIntactDiskWheneverTheOthersStall(t *testing.T) {
 	}
 }
 
-func TestSurplusPairMergesAfterAHandOverDuringAPartition(t *testing.T) {
+func TestSurplusPairMergesAfterADrainDuringAPartition(t *testing.T) {
 	s := newTestSwarm(t, 5, Tuning{})
 	s.storeOnFirstPair(1, 100)
 	for _, evenIndex := range []int{0, 2, 4} {
@@ -323,7 +323,7 @@ func TestPairsMergeAfterAllTheirDronesHaveChanged(t *testing.T) {
 			s.Run(2 * repairTimeout)
 			leaving.Drain()
 		}
-		s.Run(2 * pairSearchInterval)
+		s.Run(2 * minSearchInterval)
 		s.requireSettled(0, 4*itemCount, s.drones[4:]...)
 		for _, drone := range s.drones {
 			if isRestarted {

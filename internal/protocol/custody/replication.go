@@ -1,13 +1,11 @@
 package custody
 
 import (
-	"slices"
-
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/wire"
 )
 
-// replicator answers the datagrams of other drones.
+// replicator answers the records of other drones.
 type replicator struct {
 	*copyStore
 	parking parking
@@ -20,39 +18,42 @@ func (r *replicator) handleDatagram(origin mesh.Peer, payload []byte) {
 	r.recoverCopies()
 	r.observeLink(origin.ID)
 	reader := wire.NewReader(payload)
-	switch reader.Byte() {
-	case typeOffer:
-		offered := readOffer(reader)
-		if reader.Err() == nil && r.owners[offered.Protocol] != nil {
-			r.handleOffer(origin, &offered)
-		}
-	case typeState:
-		received := readState(reader)
-		if reader.Err() == nil {
-			r.handleState(origin, received)
-		}
-	case typeRelease:
-		id, receipt := reader.Text(), reader.Bytes()
-		if reader.Err() == nil {
-			r.handleRelease(id, receipt)
-		}
-	case typePing:
-		r.sendDatagram(origin.ID, mesh.ClassControl, r.scratch[:0].Byte(typePong).Duration(reader.Duration()))
-	case typePong:
-		r.recordProofOfLife(origin, reader.Duration())
-	case typeDiskProbe:
-		r.handleDiskProbe(origin.ID)
-	case typeDiskSynced:
-		delete(r.diskProbes.unansweredSince, origin.ID)
-	case typePairSearch:
-		r.handlePairSearch(origin.ID, reader)
-	case typePairFound:
-		r.handlePairFound(origin.ID)
-	default:
-		reader.Fail()
+	for reader.More() {
+		r.handleRecord(origin, reader)
 	}
 	if reader.Err() != nil {
 		r.countEvent("custody_malformed")
+	}
+}
+
+func (r *replicator) handleRecord(origin mesh.Peer, reader *wire.Reader) {
+	switch reader.Byte() {
+	case typeOffer:
+		if offered := readOffer(reader); reader.Err() == nil && r.owners[offered.Protocol] != nil {
+			r.handleOffer(origin, &offered)
+		}
+	case typeState:
+		if received := readState(reader); reader.Err() == nil {
+			r.handleState(origin, &received)
+		}
+	case typeAbsence:
+		if absent := readAbsence(reader); reader.Err() == nil {
+			r.handleAbsence(origin.ID, absent)
+		}
+	case typeRelease:
+		if id, receipt := reader.Text(), reader.Bytes(); reader.Err() == nil {
+			r.handleRelease(origin.ID, id, receipt)
+		}
+	case typePing:
+		r.handlePing(origin.ID, reader.Duration())
+	case typePong:
+		r.handlePong(origin, reader)
+	case typeSearch:
+		r.handleSearch(origin.ID, reader)
+	case typeFound:
+		r.handleFound(origin.ID)
+	default:
+		reader.Fail()
 	}
 }
 
@@ -67,39 +68,38 @@ func (r *replicator) loadReceipt(item *Item) bool {
 	return mayExist
 }
 
-func (r *replicator) handleOffer(origin mesh.Peer, offered *offer) {
-	c := r.copies.Get(offered.ID)
-	hasNewBody, isStreamed := c == nil || offered.Revision > c.Revision, offered.source != bodyInline
-	mayBeReleased := c == nil && r.loadReceipt(&offered.Item)
-	switch {
-	case c == nil && r.receipts.Has(offered.ID):
-		r.sendRelease(origin.ID, offered.getDatagramClass(), offered.ID, r.receipts.Get(offered.ID))
-		return
-	case c == nil && r.AwaitPredecessors(&offered.Item, func() { r.handleOffer(origin, offered) }):
-		offered.isSynced = false // its sender may drop the copy while the offer waits
-		return
-	case mayBeReleased, c == nil && !r.canAcceptOffer(offered), c != nil && r.isDraining && origin.ID != c.partner.ID:
+// createOfferedCopy returns a new copy of offered. Otherwise it answers or parks the offer, and returns nil.
+func (r *replicator) createOfferedCopy(origin mesh.Peer, offered *offer) *Copy {
+	isDistant := offered.assignment.distant == r.config.Environment.Self.ID
+	switch mayBeReleased := r.loadReceipt(&offered.Item); {
+	case r.receipts.Has(offered.ID):
+		r.sendRelease(origin.ID, offered.class, offered.ID, r.receipts.Get(offered.ID))
+	case r.AwaitPredecessors(&offered.Item, func() { r.handleOffer(origin, offered) }):
+		offered.flags &^= flagSynced // its sender may drop the copy while the offer waits
+	case mayBeReleased || !r.canAcceptOffer(offered, isDistant):
 		r.countEvent("custody_offers_refused")
-		r.sendAbsence(origin.ID, offered.ID, offered.getDatagramClass(), offered.pairing, flagRefused)
-		return
-	case c == nil:
-		c = r.createCopy(offered.Item, offered.sizeBytes)
-	case offered.pairing < c.pairing:
-		r.sendState(origin, c, flagAnswer)
-		return
-	case hasNewBody:
-		r.replaceItem(c, offered.Item, offered.sizeBytes)
-	case !c.IsComplete() && !isStreamed && offered.Revision == c.Revision:
-		r.replaceItem(c, offered.Item, offered.sizeBytes)
-		hasNewBody = true
+		r.sendAbsence(origin.ID, offered.class, absence{offered.ID, offered.assignment.generation, causeRefused})
+	default:
+		c := r.createCopy(offered.Item, offered.sizeBytes)
+		c.isDormant = isDistant
+		return c
 	}
-	// Pairings restart from the recorded one, so a late offer may outrank a newer pair although its sender has dropped the copy.
-	mayBeOutdated := c.IsConfirmed() && origin.ID != c.partner.ID
-	if c.partner == nil || offered.pairing != c.pairing || origin.ID != c.partner.ID {
-		r.setPartner(c, origin.ID, offered.pairing)
+	return nil
+}
+
+func (r *replicator) handleOffer(origin mesh.Peer, offered *offer) {
+	c, isStreamed := r.copies.Get(offered.ID), offered.source != bodyInline
+	hasNewBody := c == nil || offered.Revision > c.Revision || offered.Revision == c.Revision && !c.IsComplete() && !isStreamed
+	if c == nil {
+		if c = r.createOfferedCopy(origin, offered); c == nil {
+			return
+		}
+	} else if hasNewBody {
+		r.replaceItem(c, offered.Item, offered.sizeBytes)
+	} else {
+		offered.flags |= flagQuery // no write will report this drone's state
 	}
-	c.mayBeAcknowledged = c.mayBeAcknowledged || offered.isRepair
-	c.mayHaveOtherPair = c.mayHaveOtherPair || offered.mayHaveOtherPair
+	c.mayBeAcknowledged = c.mayBeAcknowledged || offered.flags&flagAcknowledged != 0
 	if isStreamed && hasNewBody {
 		r.reserveBody(c, offered.sizeBytes)
 	}
@@ -110,15 +110,9 @@ func (r *replicator) handleOffer(origin mesh.Peer, offered *offer) {
 		}
 		r.acceptStream(c, source, offered.stream)
 	}
-	r.updatePartnerSync(c, origin, offered.Revision, offered.isSynced && !mayBeOutdated)
+	r.applyState(c, origin, &offered.state)
 	switch {
-	case c.isRemoved():
-	case offered.Revision < c.Revision:
-		r.sendOffer(c)
-	case !hasNewBody && mayBeOutdated:
-		r.sendState(origin, c, flagQuery)
-	case !hasNewBody:
-		r.sendState(origin, c, 0)
+	case c.isRemoved() || !hasNewBody:
 	case isStreamed:
 		r.announceReservation(c)
 	default:
@@ -127,106 +121,151 @@ func (r *replicator) handleOffer(origin mesh.Peer, offered *offer) {
 	r.parking.resumeSuccessors(c.ID)
 }
 
-func (r *replicator) updatePartnerSync(c *Copy, origin mesh.Peer, revision uint64, isSynced bool) {
-	if isSynced && revision >= c.Revision && c.partnerState != partnerSynced && c.partner.isTrusted(origin, r.getNow()) {
-		c.partnerState, c.partner.confirmedAt = partnerSynced, r.getNow()
-		r.announceConfirmation(c)
+func (r *replicator) handleState(origin mesh.Peer, received *state) {
+	switch c := r.copies.Get(received.id); {
+	case c != nil:
+		r.applyState(c, origin, received)
+	case received.flags&flagQuery == 0:
+	case r.receipts.Has(received.id):
+		r.sendRelease(origin.ID, received.class, received.id, r.receipts.Get(received.id))
+	default:
+		r.sendAbsence(origin.ID, received.class, absence{received.id, received.assignment.generation, r.absenceCause})
 	}
 }
 
-func (r *replicator) handleState(origin mesh.Peer, received state) {
-	c := r.copies.Get(received.id)
-	if received.flags&flagQuery != 0 {
-		switch {
-		case c != nil:
-			r.sendStateInClass(origin, c, flagAnswer, received.class)
-		case r.receipts.Has(received.id):
-			r.sendRelease(origin.ID, received.class, received.id, r.receipts.Get(received.id))
-		default:
-			r.sendAbsence(origin.ID, received.id, received.class, received.pairing, r.damageFlag)
-		}
+// applyState merges the state that origin has reported into c, and answers it.
+func (r *replicator) applyState(c *Copy, origin mesh.Peer, received *state) {
+	c.isWaiting = c.isWaiting || received.flags&flagWaiting != 0
+	c.mayHaveOtherSet = c.mayHaveOtherSet || received.flags&flagOtherSet != 0
+	if received.flags&flagLeaving != 0 {
+		r.getPeer(origin.ID).leavingUntil = r.getNow() + confirmTimeout
 	}
-	if c != nil && origin.ID == c.partner.ID {
-		r.handlePartnerState(c, origin, received)
-	} else if c != nil && slices.Contains(c.lostPartners, origin.ID) {
-		r.handleLostPartnerState(c, origin.ID, received)
+	if received.assignment.isAbove(c.assignment) {
+		r.adoptAssignment(c, origin.ID, received.assignment)
 	}
-}
-
-// recordAnswer returns the retry budget that the latest query or repair of c spent.
-func (r *replicator) recordAnswer(c *Copy) {
-	c.answeredAt = r.getNow()
-	if c.isRetried {
-		c.isRetried = false
-		r.getBudget(c).RecordSuccess(true)
+	if received.assignment == c.assignment {
+		c.forgetFormerHolder(origin.ID)
 	}
-}
-
-func (r *replicator) handlePartnerState(c *Copy, origin mesh.Peer, received state) {
-	r.recordAnswer(c)
-	c.recordOfferState(received, r.getNow())
-	isAnswer := received.flags&flagAnswer != 0
+	if h := c.findHolder(origin.ID); h != nil {
+		r.applyHolderState(c, h, origin.Incarnation, received)
+	}
 	switch {
-	case received.flags == flagAbsent && r.orphans.Has(c):
-		if r.getNow()-c.createdAt > confirmTimeout { // until then, a later partner than the recorded one may claim it
+	case received.flags&flagAsk != 0 && r.answerAsk(c, origin.ID, received):
+		r.sendRoundState(origin.ID, received.class, c, flagAnswer|flagHave, received.nonce)
+	case received.flags&flagQuery != 0:
+		r.sendState(origin.ID, received.class, c, flagAnswer)
+	case received.assignment != c.assignment && c.findHolder(origin.ID) == nil:
+		r.sendState(origin.ID, received.class, c, 0)
+	}
+	if received.flags&flagHave != 0 {
+		r.handleHave(c, origin.ID, received)
+	}
+	r.announceConfirmation(c)
+}
+
+// adoptAssignment takes the higher assignment that source has reported.
+func (r *replicator) adoptAssignment(c *Copy, source mesh.NodeID, higher assignment) {
+	owner, isExecutionOwner := r.owners[c.Protocol].(ExecutionOwner)
+	isSameAttempt := higher.generation/generationsPerAttempt == c.assignment.generation/generationsPerAttempt
+	if isExecutionOwner && isSameAttempt && !higher.hasDrone(c.self) && !r.isDraining && c.IsConfirmed() && owner.IsExecuting(c) {
+		higher = higher.withPair(c.self, higher.primary)
+	}
+	previous := c.findHolder(c.partnerID)
+	r.setAssignment(c, higher)
+	current := c.findHolder(c.partnerID)
+	if current != previous {
+		r.advanceOfferIndex(c)
+	}
+	if c.isSurplus() {
+		c.forgetFormerHolder(source)
+		r.notifyFormerHolders(c, 0)
+	} else if current != previous && current != nil && current.ID == source && !c.IsPrimary() {
+		current.queryAt += r.getConfirmationDelay(c, current) // it reports its sync unasked
+	}
+}
+
+func (r *replicator) applyHolderState(c *Copy, h *holder, incarnation mesh.Incarnation, received *state) {
+	now, isAnswer, isSynced := r.getNow(), received.flags&flagAnswer != 0, received.flags&flagSynced != 0
+	if received.assignment.generation < h.joinedGeneration {
+		if isAnswer && !isSynced && c.IsPrimary() {
+			r.sendOffer(c, h, flagQuery) // it missed the offer, and has only a part of an earlier one
+		}
+		return
+	}
+	h.answeredAt = now
+	if h.outgoing == nil || isSynced {
+		r.recordArrival(h)
+	}
+	isInformed := received.assignment == c.assignment
+	switch {
+	case !isInformed:
+	case c.isSurplus() && !isAnswer:
+		h.queryAt = now // the primary has become ready to vouch
+	case !c.isSurplus() && h.isConfirmed && isSynced && (!h.isInformed || received.flags&flagQuery != 0):
+		h.queryAt = now + c.getVerifyInterval(now) // this exchange verifies both copies
+	}
+	h.isInformed = h.isInformed || isInformed
+	switch {
+	case received.revision < c.Revision:
+		if isAnswer {
+			r.markUnconfirmed(c, h, 0)
+			r.sendOffer(c, h, 0)
+		}
+	case isSynced:
+		if isAnswer && c.isProvisional() && !h.isConfirmed {
+			h.stateLostAt = now
+		}
+		h.syncedBy, h.syncedRevision = incarnation, received.revision
+		r.confirmHolder(c, h)
+	case isAnswer && received.flags&flagPartial != 0 && c.isRecovered && h.outgoing == nil:
+		r.sendOffer(c, h, 0) // the restart ended the stream that was filling its copy
+	}
+}
+
+func (r *replicator) handleAbsence(origin mesh.NodeID, absent absence) {
+	c := r.copies.Get(absent.id)
+	if c == nil {
+		return
+	}
+	switch h := c.findHolder(origin); {
+	case h == nil:
+	case absent.cause == causeUnknown && r.orphans.Has(c):
+		r.leaveLane(h)
+		if r.getNow()-c.createdAt > confirmTimeout { // until then, a later holder than the recorded one may claim it
 			r.dropOrphan(c)
 		}
-	case received.flags&flagAbsent != 0:
-		if received.pairing == c.pairing {
-			isRefused := received.flags&flagRefused != 0
-			if isRefused {
-				c.markRefused(r.getNow())
-				r.suspendOffers(c, origin.ID)
-			}
-			r.resolveOrphan(c)
-			r.requestPartner(c, isRefused)
+	case absent.generation < h.joinedGeneration:
+	case absent.cause == causeRefused:
+		r.suspendOffers(c, origin)
+		if origin != c.assignment.distant {
+			c.markRefused(r.getNow())
 		}
-	case received.pairing > c.pairing, received.pairing == c.pairing && received.flags&flagElsewhere != 0:
-		r.handleHigherPairing(c, origin, received)
-	case received.pairing < c.pairing || received.revision < c.Revision:
-		// The partner missed an offer or recovered an older record.
-		if isAnswer {
-			r.markUnconfirmed(c, r.getConfirmationDelay(c))
-			r.sendOffer(c)
-		}
-	case isAnswer && received.flags&flagSynced == 0 && c.isRecovered && c.outgoing == nil && c.partnerState == partnerAwaited:
-		r.sendOffer(c) // the restart ended the stream that was filling the partner's copy
+		r.resolveOrphan(c)
+		r.loseHolder(c, h, true)
 	default:
-		isSynced := received.flags&flagSynced != 0
-		if isAnswer && isSynced && c.isProvisional() {
-			c.partner.stateLostAt = r.getNow()
-		}
-		r.updatePartnerSync(c, origin, received.revision, isSynced)
-		if received.flags&flagLeaving != 0 && c.IsConfirmed() {
-			r.handlePartnerLeaving(c)
-		}
+		r.resolveOrphan(c)
+		r.loseHolder(c, h, false)
 	}
+	c.forgetFormerHolder(origin)
 }
 
-// handleHigherPairing reacts to a partner that has paired with another drone.
-func (r *replicator) handleHigherPairing(c *Copy, origin mesh.Peer, received state) {
+// loseHolder removes h, unless it is the primary and the only source of the rest of the body. The copy then waits or expires.
+func (t *copyTable) loseHolder(c *Copy, h *holder, isRejected bool) {
 	switch {
-	case received.pairing == c.pairing: // a restart has made it choose that pairing again
-		r.pairWith(c, c.partner.ID)
-	// Pairings restart from the recorded one, so a late state may have a higher pairing although its pair no
-	// longer exists. It is trusted neither from a previous incarnation of the partner nor for one of this drone.
-	case received.flags&flagElsewhere != 0 && received.recipient == r.config.Environment.Self.Incarnation &&
-		received.revision >= c.Revision && c.partner.isTrusted(origin, r.getNow()):
-		r.countEvent("custody_handed_over")
-		c.partner.handedOverAt, c.isSuperseded = r.getNow(), true
-		r.dropCopy(c, nil)
-	case received.revision < c.Revision:
-		c.pairing = received.pairing
-		r.pairWith(c, c.partner.ID)
-	case c.partnerState == partnerSynced:
-		r.markUnconfirmed(c, r.getConfirmationDelay(c)) // ask again until its new pair is confirmed
+	case !c.IsComplete() && !c.IsPrimary():
+		t.leaveLane(h)
+		t.markUnconfirmed(c, h, queryMinInterval)
+	case isRejected:
+		t.rejectHolder(c, h)
+	default:
+		t.removeHolder(c, h.ID)
 	}
 }
 
-func (r *replicator) handleRelease(id string, receipt []byte) {
+func (r *replicator) handleRelease(origin mesh.NodeID, id string, receipt []byte) {
 	r.rememberReceipt(id, receipt)
 	if c := r.copies.Get(id); c != nil {
-		r.recordAnswer(c)
+		r.forwardReceipt(c, receipt, origin)
 		r.dropCopy(c, append([]byte{}, receipt...))
 	}
 }

@@ -4,84 +4,134 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/base/ordered"
 	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/net/transfer"
 )
 
-// sender encodes and sends datagrams.
+// maxBatchBytes leaves room in one packet for the header of a relayed datagram.
+const maxBatchBytes = mesh.PacketPayloadBytes - 128
+
+// sender encodes and sends records. A link packs the datagrams of one tick, but each relayed datagram has a header and
+// a tag, so the records toward a drone that is no neighbor share datagrams.
 type sender struct {
 	config  Config
 	scratch wire.Buffer
+	batches ordered.Map[batchKey, wire.Buffer]
+}
+
+type batchKey struct {
+	destination mesh.NodeID
+	class       mesh.Class
 }
 
 func (s *sender) getNow() time.Duration { return s.config.Environment.Clock.Now() }
 
 func (s *sender) countEvent(name string) { s.config.Environment.Counters[name]++ }
 
-func (s *sender) sendDatagram(destination mesh.NodeID, class mesh.Class, message wire.Buffer) {
-	s.scratch = message
-	s.config.Network.Send(destination, mesh.ProtocolCustody, class, message)
+// sendRecord sends record by the end of the next Tick. Records of one class and destination keep their order.
+func (s *sender) sendRecord(destination mesh.NodeID, class mesh.Class, record wire.Buffer) {
+	s.scratch = record
+	key := batchKey{destination, class}
+	batch := s.batches.Get(key)
+	if len(batch) == 0 {
+		if _, isLinked := s.config.Network.GetLink(destination); isLinked {
+			s.config.Network.Send(destination, mesh.ProtocolCustody, class, record)
+			return
+		}
+	} else if len(batch)+len(record) > maxBatchBytes {
+		s.config.Network.Send(destination, mesh.ProtocolCustody, class, batch)
+		batch = batch[:0]
+	}
+	s.batches.Set(key, append(batch, record...))
+	s.config.Environment.WakeBy(s.getNow())
 }
 
-// selectClass returns the class of the datagrams about an item of itemClass. Those about an acknowledged item
-// do not queue behind new traffic, and an urgent item keeps its higher priority.
-func selectClass(itemClass mesh.Class, mayBeAcknowledged bool) mesh.Class {
-	if mayBeAcknowledged && itemClass > mesh.ClassUrgent {
+func (s *sender) flushBatches() {
+	for key, batch := range s.batches.All() {
+		s.config.Network.Send(key.destination, mesh.ProtocolCustody, key.class, batch)
+		s.batches.Delete(key)
+	}
+}
+
+// getRepairClass returns the class of the records about the second copy of c. Those about an acknowledged item do not
+// queue behind new traffic, and keep a share of a link that urgent traffic fills.
+func (c *Copy) getRepairClass() mesh.Class {
+	if c.mayBeAcknowledged {
 		return mesh.ClassRepair
 	}
-	return itemClass
+	return c.Class
 }
 
-func (c *Copy) getDatagramClass() mesh.Class {
-	if c.usesRepairClass {
-		return mesh.ClassRepair
+// getDistantClass returns the class of the records about the third copy of c. Only a small urgent message precedes other messages.
+func (c *Copy) getDistantClass() mesh.Class {
+	if c.Class == mesh.ClassUrgent && (c.Protocol == mesh.ProtocolJob || len(c.Body) > smallItemBytes) {
+		return mesh.ClassMessage
 	}
-	return selectClass(c.Class, c.mayBeAcknowledged)
+	return c.Class
 }
 
-func (o *offer) getDatagramClass() mesh.Class { return selectClass(o.Class, o.isRepair) }
+func (c *Copy) getClassToward(drone mesh.NodeID) mesh.Class {
+	if c.assignment.distant == drone || c.assignment.distant == c.self {
+		return c.getDistantClass()
+	}
+	return c.getRepairClass()
+}
 
-// sendOffer sends the current revision to the partner.
-func (s *sender) sendOffer(c *Copy) {
-	c.outgoing.Close()
+// sendOffer sends the current revision to h.
+func (t *copyTable) sendOffer(c *Copy, h *holder, flags stateFlags) {
+	h.outgoing.Close()
 	if c.IsComplete() && c.isInline() {
-		s.sendOfferDatagram(c, bodyInline, 0)
+		h.outgoing = nil
+		t.sendOfferRecord(c, h, flags, bodyInline, 0)
 		return
 	}
-	if c.mayBeAcknowledged {
-		c.dueAt = min(c.dueAt, s.getNow()) // no later upload overtakes a repair, whatever the deadline of its job
+	dueAt, class := c.dueAt, mesh.ClassBulk
+	if h.ID == c.assignment.distant {
+		dueAt, class = mesh.Never, mesh.ClassBackground
+	} else if c.mayBeAcknowledged {
+		dueAt, class = min(dueAt, t.getNow()), mesh.ClassRepair // no later upload overtakes a repair, whatever the deadline of its job
 	}
-	c.outgoing = s.config.Transfers.Send(c.partner.ID, c.getBlob(), c.dueAt)
-	s.sendOfferDatagram(c, bodyFromSender, c.outgoing.ID)
+	h.outgoing = t.config.Transfers.Send(h.ID, c.getBlob(), dueAt)
+	h.outgoing.Class = class
+	t.sendOfferRecord(c, h, flags, bodyFromSender, h.outgoing.ID)
 }
 
-func (s *sender) sendOfferDatagram(c *Copy, source bodySource, stream transfer.StreamID) {
-	message := c.appendEnvelope(s.scratch[:0].Byte(typeOffer)).Uint(uint64(c.pairing)).Byte(c.getOfferFlags()).Bool(c.isSynced()).Byte(byte(source)).Bool(c.IsUrgent)
-	message = c.appendPredecessors(message)
+func (t *copyTable) sendOfferRecord(c *Copy, h *holder, flags stateFlags, source bodySource, stream transfer.StreamID) {
+	current := t.describeCopy(c, c.getClassToward(h.ID), flags)
+	record := c.appendPredecessors(current.appendView(c.appendEnvelope(t.scratch[:0].Byte(typeOffer))).Byte(byte(source)).Bool(c.IsUrgent))
 	if source == bodyInline {
-		message = append(message, c.Body...)
+		record = record.Bytes(c.Body)
 	} else {
-		message = message.Size(len(c.getBlob().GetData())).Uint(uint64(stream))
+		record = record.Size(len(c.getBlob().GetData())).Uint(uint64(stream))
 	}
-	s.sendDatagram(c.partner.ID, c.getDatagramClass(), message)
+	t.sendRecord(h.ID, current.class, record)
+	h.queryAt = t.getNow() + t.getConfirmationDelay(c, h)
 }
 
-// sendState describes c to destination. It travels in the class of the offers so that it rarely overtakes one.
-func (s *sender) sendState(destination mesh.Peer, c *Copy, flags stateFlags) {
-	s.sendStateInClass(destination, c, flags, c.getDatagramClass())
+func (t *copyTable) describeCopy(c *Copy, class mesh.Class, flags stateFlags) state {
+	if t.isDraining {
+		flags |= flagLeaving
+	}
+	return c.getState(class, flags)
 }
 
-// sendStateInClass is sendState for a routine query, which is no part of a repair, and for an answer, which has the class of its query.
-func (s *sender) sendStateInClass(destination mesh.Peer, c *Copy, flags stateFlags, class mesh.Class) {
-	current := c.getState(destination, flags)
-	current.class = class
-	s.sendDatagram(destination.ID, class, current.appendTo(s.scratch[:0]))
+// sendState describes c to destination. A query travels in the class of the offers so that it rarely overtakes one.
+func (t *copyTable) sendState(destination mesh.NodeID, class mesh.Class, c *Copy, flags stateFlags) {
+	t.sendRoundState(destination, class, c, flags, 0)
 }
 
-func (s *sender) sendAbsence(destination mesh.NodeID, id string, class mesh.Class, echoed pairing, flags stateFlags) {
-	s.sendDatagram(destination, class, state{id: id, class: class, flags: flagAbsent | flags, pairing: echoed}.appendTo(s.scratch[:0]))
+// sendRoundState is sendState with the nonce that flagAsk and flagHave need.
+func (t *copyTable) sendRoundState(destination mesh.NodeID, class mesh.Class, c *Copy, flags stateFlags, nonce uint64) {
+	current := t.describeCopy(c, class, flags)
+	current.nonce = nonce
+	t.sendRecord(destination, class, current.appendTo(t.scratch[:0]))
+}
+
+func (s *sender) sendAbsence(destination mesh.NodeID, class mesh.Class, absent absence) {
+	s.sendRecord(destination, class, s.scratch[:0].Byte(typeAbsence).Text(absent.id).Uint(absent.generation).Byte(byte(absent.cause)))
 }
 
 func (s *sender) sendRelease(destination mesh.NodeID, class mesh.Class, id string, receipt []byte) {
-	s.sendDatagram(destination, class, s.scratch[:0].Byte(typeRelease).Text(id).Bytes(receipt))
+	s.sendRecord(destination, class, s.scratch[:0].Byte(typeRelease).Text(id).Bytes(receipt))
 }

@@ -1,6 +1,9 @@
 package custody
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // No drone takes a copy before its provisional predecessors, so one rule orders the repair of a sequence: a copy is
 // offered behind its leader, to the same drone, and again whenever the leader is. Only a copy without a leader times out,
@@ -69,10 +72,34 @@ func (c *Copy) findLeader() *Copy {
 
 // canBeFollowed reports whether the partner of c is likely to take c, and so its successors.
 func (c *Copy) canBeFollowed() bool {
-	return c.partnerState != partnerNeeded && !c.partner.isSuspect && !c.wasRefused
+	h := c.findHolder(c.partnerID)
+	return h != nil && !h.isSuspect && !c.wasRefused
 }
 
 // isBehind reports whether the latest offer of c is useless, because its leader needs or has had a later one.
 func (c *Copy) isBehind(leader *Copy) bool {
-	return leader.partnerState == partnerNeeded || leader.IsPrimary() && leader.pairingIndex > c.pairingIndex || c.IsPrimary() && leader.partner != c.partner
+	return leader.needsPartner() || leader.IsPrimary() && leader.offerIndex > c.offerIndex || c.IsPrimary() && leader.partnerID != c.partnerID
+}
+
+// followLeader applies the rule to the unconfirmed copy c. The holders of a copy that was read from disk have probably
+// confirmed it, so they are asked whatever the leader does.
+func (t *copyTable) followLeader(c *Copy, now time.Duration) {
+	leader, partner := c.findLeader(), c.findHolder(c.partnerID)
+	switch {
+	case leader == nil || c.offerIndex == 0 || c.isSurplus():
+	case !c.isBehind(leader):
+		if partner != nil && leader.partnerID == partner.ID && max(partner.awaitedAt, partner.answeredAt) >= partner.stateLostAt {
+			partner.queryAt = max(partner.queryAt, now+queryMinInterval)
+		}
+	case c.IsPrimary() || c.IsComplete():
+		// An offer that is parked would keep the leader out of its lane.
+		for _, h := range slices.Clone(c.holders) {
+			if leading := leader.findHolder(h.ID); leading == nil || !h.isRepair {
+				t.removeHolder(c, h.ID)
+			}
+		}
+		if c.assignment.partner != 0 && c.IsPrimary() {
+			t.setAssignment(c, c.assignment.withoutDrone(c.assignment.partner))
+		}
+	}
 }

@@ -1,7 +1,6 @@
 package custody
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/store"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/virtual"
 )
@@ -58,7 +56,7 @@ func TestFullQueueOfTheItemClassDelaysNoRepairOrHandOver(t *testing.T) {
 	}
 }
 
-func TestRetriesOfUnacknowledgedItemsSpendNoRepairBudget(t *testing.T) {
+func TestRetriesOfUnacknowledgedItemsDelayNoRepair(t *testing.T) {
 	s := newTestSwarm(t, 3, Tuning{})
 	pair := s.addItem()
 	s.Filter = func(datagram harness.Datagram) bool { return datagram.Class != mesh.ClassUrgent }
@@ -79,8 +77,8 @@ func TestRepairOfAnInputWithALateDeadlinePrecedesNewStreams(t *testing.T) {
 	survivor := pair[0]
 	survivor.Get(itemID).dueAt = survivor.getNow() + time.Hour
 	pair[1].Crash()
-	require.True(t, s.RunUntil(repairTimeout, func() bool { return survivor.Get(itemID).outgoing != nil }))
-	require.LessOrEqual(t, survivor.Get(itemID).dueAt, survivor.getNow())
+	require.True(t, s.RunUntil(repairTimeout, func() bool { return survivor.Environment.Counters["custody_repairs"] > 0 }))
+	require.Positive(t, survivor.config.Transfers.GetBytesDueBy(survivor.getNow()))
 	s.waitForPair(time.Second)
 }
 
@@ -165,13 +163,14 @@ func TestRepairLeavesAnUnmeasuredNarrowLinkForAFastOne(t *testing.T) {
 				s := newTestSwarm(t, 4, Tuning{})
 				s.storeOnFirstPair(shape.itemCount, shape.sizeBytes)
 				survivor := s.drones[0]
-				survivor.config.Network = unmeasuredLinkNetwork{survivor.config.Network.(pacedNetwork)}
+				paced := survivor.config.Network.(pacedNetwork)
+				survivor.config.Network = unmeasuredLinkNetwork{paced}
 				if !hasBacklog {
 					survivor.config.Network = inFlightNetwork{survivor.config.Network}
 				}
 				s.drones[1].Crash()
 				s.Run(repairTimeout)
-				require.Positive(t, survivor.Environment.Counters["custody_offers_repeated"])
+				require.Contains(t, paced.idleAt, mesh.DroneID(narrowDrone), "the narrow link was tried")
 				s.requireSettled(0, shape.itemCount, survivor)
 				for _, c := range survivor.copies.All() {
 					require.NotEqual(t, mesh.DroneID(1), c.GetPartner())
@@ -255,59 +254,21 @@ func TestRepairOnASharedNarrowRadioSendsFewCopiesTwice(t *testing.T) {
 	require.LessOrEqual(t, int(survivor.Environment.Counters["custody_repairs"]), itemCount*5/4)
 }
 
-// occupiedLinksNetwork reports an old, unacknowledged datagram on every link.
-type occupiedLinksNetwork struct{ mesh.Network }
-
-func (occupiedLinksNetwork) HasUnacknowledged(mesh.NodeID, mesh.Class, time.Duration) bool {
-	return true
-}
-
-func TestRepairIsNotRepeatedOnALinkThatStillCarriesOlderOnes(t *testing.T) {
-	s := newTestSwarm(t, 4, Tuning{})
-	s.storeOnFirstPair(4, 48_000)
-	survivor := s.drones[0]
-	survivor.config.Network = occupiedLinksNetwork{unmeasuredLinkNetwork{survivor.config.Network.(pacedNetwork)}}
-	s.drones[1].Crash()
-	s.Run(repairTimeout)
-	require.Positive(t, survivor.GetUnconfirmedCount())
-	require.Zero(t, survivor.Environment.Counters["custody_offers_repeated"])
-}
-
-func TestRepeatedOffersWaitForTheDeliveryOfTheirPreviousBatch(t *testing.T) {
-	const itemCount, sizeBytes = 300, 1000
-	s := newTestSwarm(t, 4, Tuning{})
-	s.storeOnFirstPair(itemCount, sizeBytes)
-	survivor := s.drones[0]
-	survivor.config.Network = inFlightNetwork{unmeasuredLinkNetwork{survivor.config.Network.(pacedNetwork)}}
-	s.drones[1].Crash()
-	var repeatedCount, firstBatchCount, maxBatchCount uint64
-	for range repairTimeout / time.Millisecond {
-		s.Run(time.Millisecond)
-		currentCount := survivor.Environment.Counters["custody_offers_repeated"]
-		firstBatchCount = cmp.Or(firstBatchCount, currentCount)
-		repeatedCount, maxBatchCount = currentCount, max(maxBatchCount, currentCount-repeatedCount)
-	}
-	require.Greater(t, repeatedCount, uint64(itemCount/2))
-	require.LessOrEqual(t, firstBatchCount, uint64(repeatBatchBytes/sizeBytes+1))
-	require.LessOrEqual(t, maxBatchCount, uint64(promptBatchBytes/sizeBytes+1))
-	s.requireSettled(0, itemCount, survivor)
-}
-
 func TestLostOffersOfARepairAreAllRepeatedSoon(t *testing.T) {
 	const itemCount = 300
 	s := newTestSwarm(t, 3, Tuning{})
 	s.storeOnFirstPair(itemCount, 1000)
-	lostCount := 0
+	lostCount, breakEndsAt := 0, mesh.Never
 	s.Filter = func(datagram harness.Datagram) bool { // as at a break of the link
-		if datagram.Payload[0] != typeOffer || lostCount == itemCount {
+		if datagram.Payload[0] != typeOffer || s.Now() > breakEndsAt {
 			return true
 		}
-		lostCount++
+		lostCount, breakEndsAt = lostCount+1, min(breakEndsAt, s.Now()+time.Second)
 		return false
 	}
 	s.drones[1].Crash()
 	s.requireSettled(repairTimeout, 2*itemCount, s.drones[0], s.drones[2])
-	require.Equal(t, itemCount, lostCount)
+	require.Positive(t, lostCount)
 }
 
 func TestRepairStaysWithASlowDiskOnAFastLink(t *testing.T) {
@@ -404,15 +365,19 @@ func TestShortUrgentMessageIsRepairedBeforeOlderUrgentJobs(t *testing.T) {
 	}
 }
 
-func TestKnownIssueLargeInputStaysOnANarrowLink(t *testing.T) {
-	knownissue.Expect(t, "a streamed repair is not moved from a link that is narrower than estimated to a free, fast one")
+func TestLargeInputLeavesANarrowLink(t *testing.T) {
 	s := newTestSwarm(t, 4, Tuning{})
 	s.storeOnFirstPair(1, 300_000)
 	survivor := s.drones[0]
 	require.True(t, s.RunUntil(time.Second, survivor.Get("0").IsConfirmed))
 	var idleAt time.Duration
+	var narrowID mesh.NodeID
 	s.Filter = func(datagram harness.Datagram) bool { // the first link that carries chunks has 100 kbit/s
-		if datagram.Class != mesh.ClassBulk || survivor.Environment.Counters["custody_repairs"] != 1 {
+		isChunk := datagram.Protocol == mesh.ProtocolTransfer && datagram.Class != mesh.ClassUrgent
+		if isChunk && narrowID == 0 {
+			narrowID = datagram.Destination
+		}
+		if !isChunk || datagram.Destination != narrowID {
 			return true
 		}
 		if idleAt > s.Now() {
@@ -427,8 +392,7 @@ func TestKnownIssueLargeInputStaysOnANarrowLink(t *testing.T) {
 	s.requireSettled(0, 1, survivor)
 }
 
-func TestKnownIssueUrgentFloodStopsTheRepairOfALargeInput(t *testing.T) {
-	knownissue.Expect(t, "a streamed repair uses ClassBulk, which gets nothing from a link that ClassUrgent fills")
+func TestLargeInputIsRepairedDuringAnUrgentFlood(t *testing.T) {
 	s := newTestSwarm(t, 3, Tuning{})
 	s.body = make([]byte, 100_000)
 	pair := s.addItem()

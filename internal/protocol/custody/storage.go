@@ -26,7 +26,7 @@ type copyStore struct {
 	isRecovered        bool
 }
 
-// createCopy registers an item that has no partner yet.
+// createCopy registers an item that has no assignment yet.
 func (s *copyStore) createCopy(item Item, bodyBytes int) *Copy {
 	now := s.getNow()
 	c := &Copy{Item: item, self: s.config.Environment.Self.ID, createdAt: now, dueAt: now + repairDueTime}
@@ -37,19 +37,25 @@ func (s *copyStore) createCopy(item Item, bodyBytes int) *Copy {
 	return c
 }
 
-// replaceItem switches c to a higher revision, which neither drone has synced yet.
+// replaceItem switches c to a higher revision, which no holder is known to have synced.
 func (s *copyStore) replaceItem(c *Copy, item Item, bodyBytes int) {
 	c.closeIncoming()
 	c.Revision, c.Header, c.Body, c.blob, c.bodyState = item.Revision, item.Header, item.Body, nil, bodyArriving
 	c.pieces.streamedCount = 0
 	s.getUsage(&c.Item).setCharge(c, getChargeBytes(&item, bodyBytes))
-	s.markUnconfirmed(c, s.getConfirmationDelay(c))
+	for _, h := range c.holders {
+		s.markUnconfirmed(c, h, s.getConfirmationDelay(c, h))
+	}
+	s.unsettled.Set(c.ID, c)
 }
 
 func (s *copyStore) reserveBody(c *Copy, sizeBytes int) {
 	c.progressAt = s.getNow()
 	c.blob = transfer.NewBlob(sizeBytes, func() {
-		c.Body, c.blob, c.pairedAt = c.blob.GetData(), nil, s.getNow()
+		c.Body, c.blob = c.blob.GetData(), nil
+		for _, h := range c.holders {
+			h.awaitedAt = s.getNow()
+		}
 		s.completeCopy(c)
 	})
 }
@@ -71,8 +77,28 @@ func (c *Copy) getBlob() *transfer.Blob {
 }
 
 func (s *copyStore) announceReservation(c *Copy) {
-	if owner, ok := s.owners[c.Protocol].(StreamOwner); ok {
+	if owner, ok := s.owners[c.Protocol].(StreamOwner); ok && !c.isDormant {
 		owner.HandleReserved(c)
+	}
+}
+
+func (s *copyStore) announceCopy(c *Copy) {
+	if !c.isDormant {
+		s.owners[c.Protocol].HandleCopy(c)
+	}
+}
+
+// activateCopy tells the owner of c if c is dormant.
+func (s *copyStore) activateCopy(c *Copy) {
+	if !c.isDormant {
+		return
+	}
+	c.isDormant, c.announced = false, confirmation{}
+	if c.IsComplete() {
+		s.announceCopy(c)
+		s.announceConfirmation(c)
+	} else {
+		s.announceReservation(c)
 	}
 }
 
@@ -92,7 +118,7 @@ func (s *copyStore) completeCopy(c *Copy) {
 	} else {
 		s.config.Environment.WakeBy(s.writeAt) // the copies of one tick share the write, such as those that waited for c
 	}
-	s.owners[c.Protocol].HandleCopy(c)
+	s.announceCopy(c)
 }
 
 // writeIfDue writes the waiting copies in order, so that they share a sync.
@@ -177,15 +203,19 @@ func (s *copyStore) handleWrite(c *Copy, revision uint64, err error) {
 	case c.isRemoved() || revision != c.Revision:
 	case err == nil:
 		c.bodyState, c.pieces.count = bodySynced, len(c.Body)/pieceBytes
-		s.sendState(c.partner.Peer, c, 0)
+		for _, h := range c.holders {
+			s.sendState(h.ID, c.getClassToward(h.ID), c, 0)
+		}
 		s.announceConfirmation(c)
 	case c.isOnDisk:
 		c.bodyState = bodyWriteFailed // the older revision stays valid until a retry succeeds
-		c.queryAt = min(c.queryAt, s.getNow()+queryMinInterval)
+		c.rewriteAt = s.getNow() + queryMinInterval
 		s.unsettled.Set(c.ID, c)
 	default:
 		s.countEvent("custody_write_failures")
-		s.sendAbsence(c.partner.ID, c.ID, c.getDatagramClass(), c.pairing, flagRefused)
+		for _, h := range c.holders {
+			s.sendAbsence(h.ID, c.getClassToward(h.ID), absence{c.ID, c.assignment.generation, causeRefused})
+		}
 		s.dropCopy(c, nil)
 		c.bodyState = bodyRefused
 	}
@@ -194,8 +224,10 @@ func (s *copyStore) handleWrite(c *Copy, revision uint64, err error) {
 func (s *copyStore) removeCopy(c *Copy, receipt []byte) {
 	c.bodyState, c.predecessors = bodyRemoved, nil
 	c.closeIncoming()
-	c.outgoing.Close()
-	c.partner.copyCount--
+	for _, h := range c.holders {
+		s.closeHolder(h)
+	}
+	c.holders = nil
 	s.getUsage(&c.Item).setCharge(c, 0)
 	s.copies.Delete(c.ID)
 	s.unsettled.Delete(c.ID)
@@ -210,7 +242,7 @@ func (s *copyStore) removeCopy(c *Copy, receipt []byte) {
 // dropCopy removes c on the Manager's own initiative and tells the owner if it knows of c.
 func (s *copyStore) dropCopy(c *Copy, receipt []byte) {
 	s.removeCopy(c, receipt)
-	if _, isStreamOwner := s.owners[c.Protocol].(StreamOwner); isStreamOwner || c.IsComplete() || c.isOnDisk {
+	if _, isStreamOwner := s.owners[c.Protocol].(StreamOwner); !c.isDormant && (isStreamOwner || c.IsComplete() || c.isOnDisk) {
 		s.owners[c.Protocol].HandleRemoved(c, receipt)
 	}
 }

@@ -156,7 +156,7 @@ func (h *heldMessage) handleConfirmed(confirmed *custody.Copy) {
 
 func (h *heldMessage) handleRemoved(isDelivered bool) {
 	h.recordDeliveries(func(int) bool { return isDelivered })
-	if h.isSenderWaiting && isDelivered {
+	if isDelivered && (h.isSenderWaiting || h.copy.IsPrimary()) { // the drone that delivered it may have been cut off from the sender
 		h.sendReport(h.id.Sender.ID, 0)
 	} else if h.isSenderWaiting {
 		c := h.custodian

@@ -10,7 +10,6 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/net/radio"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/model/scenario"
 )
 
@@ -32,10 +31,11 @@ type linkQueue struct {
 }
 
 // startRepairFixture links the sender to drone 0, and drone 1 to drone 0 and to the next neighborCount drones.
-// A packet passes through the queue that findQueue returns, or is not limited if that is nil.
-func startRepairFixture(t *testing.T, seed, neighborCount int, extraKeys string, findQueue func(source, receiver mesh.NodeID) *linkQueue) *fixture {
+// A packet passes through the queue that findQueue returns, or is not limited if that is nil. The texts get no third
+// copy, which would make their repair needless. extraTuning has further keys of the scenario's tuning.
+func startRepairFixture(t *testing.T, seed, neighborCount int, extraTuning string, findQueue func(source, receiver mesh.NodeID) *linkQueue) *fixture {
 	ladder := Ladder{ColumnCount: 3, SpacingM: 300, HandheldCells: []int{0, 1}, ComputeFactor: 1}
-	parsed, err := scenario.Parse(ladder.FormatScenario() + fmt.Sprintf("seed: %d\nduration_s: 10\n", seed) + extraKeys)
+	parsed, err := scenario.Parse(ladder.FormatScenario() + fmt.Sprintf("seed: %d\nduration_s: 10\ntuning: {custody: {disable_distant_holder: true}, %s}", seed, extraTuning))
 	require.NoError(t, err)
 	parsed.Radio.DiscloseLimits = false
 	f := startFixture(t, Config{Scenario: parsed})
@@ -94,9 +94,8 @@ func measureNarrowRepair(t *testing.T, seed, neighborCount int) time.Duration {
 	return f.measureRepair()
 }
 
-// Most seeds pass. In the others, the survivor sends up to twice as many offers as it has texts.
-func TestKnownIssueSharedNarrowRadioSlowsARepair(t *testing.T) {
-	knownissue.Expect(t, "a repair takes longer if several neighbors share its unmeasured radio")
+func TestSharedNarrowRadioRepairsInTime(t *testing.T) {
+	t.Parallel()
 	for seed := 1; seed <= 30; seed++ {
 		assert.Less(t, measureNarrowRepair(t, seed, 4), narrowRepairLimit, "seed %d", seed)
 	}
@@ -112,19 +111,19 @@ func TestNarrowRadioRepairsInTimeToOneNeighbor(t *testing.T) {
 var fastNeighbor, narrowNeighbor = mesh.DroneID(2), mesh.DroneID(3)
 
 // startUnequalLinksFixture gives survivingDrone a link of 20 Mbit/s to fastNeighbor, and one of 100 kbit/s to narrowNeighbor.
-func startUnequalLinksFixture(t *testing.T, seed int, extraKeys string) *fixture {
+func startUnequalLinksFixture(t *testing.T, seed int, extraTuning string) *fixture {
 	queues := map[[2]mesh.NodeID]*linkQueue{}
 	for neighbor, bitsPerSecond := range map[mesh.NodeID]int{fastNeighbor: 20_000_000, narrowNeighbor: 100_000} {
 		queues[[2]mesh.NodeID{survivingDrone, neighbor}] = &linkQueue{bitsPerSecond: bitsPerSecond}
 		queues[[2]mesh.NodeID{neighbor, survivingDrone}] = &linkQueue{bitsPerSecond: bitsPerSecond}
 	}
-	return startRepairFixture(t, seed, 2, extraKeys, func(source, receiver mesh.NodeID) *linkQueue { return queues[[2]mesh.NodeID{source, receiver}] })
+	return startRepairFixture(t, seed, 2, extraTuning, func(source, receiver mesh.NodeID) *linkQueue { return queues[[2]mesh.NodeID{source, receiver}] })
 }
 
 // measureRepairAfterOutage returns the time of a repair whose narrow link drops all packets for outageDuration before the kill.
 // Survival is predicted from a link's age, as on a radio without signal levels and positions.
 func measureRepairAfterOutage(t *testing.T, seed int, outageDuration time.Duration) time.Duration {
-	f := startUnequalLinksFixture(t, seed, "tuning: {route: {predict: {mode: age}}}")
+	f := startUnequalLinksFixture(t, seed, "route: {predict: {mode: age}}")
 	f.Run(10 * time.Second)
 	f.storeRepairTexts(narrowRepairTextCount)
 	filterPacket := f.FilterPacket
@@ -146,17 +145,16 @@ func measureRepairWithSlowDisk(t *testing.T, seed int, extraSyncLatency time.Dur
 }
 
 // Both breaks raise the break rate of links aged 16 to 32 s. That lowers the score of the fast link, and not that of the
-// narrow one, whose age restarts. All seeds pass without the outage.
-func TestKnownIssueRepairAvoidsAFastLinkAfterOtherLinksBreak(t *testing.T) {
-	knownissue.Expect(t, "a repair prefers a narrow link that has just broken to a fast one that has not")
+// narrow one, whose age restarts.
+func TestRepairUsesAFastLinkAfterOtherLinksBreak(t *testing.T) {
+	t.Parallel()
 	for seed := 1; seed <= 10; seed++ {
 		assert.Less(t, measureRepairAfterOutage(t, seed, 2*time.Second), RepairLimit, "seed %d", seed)
 	}
 }
 
-// Most seeds pass. With 400 ms, only about one seed in 200 fails.
-func TestKnownIssueRepairAvoidsAFastLinkToASlowDisk(t *testing.T) {
-	knownissue.Expect(t, "a repair leaves a narrow link late if the neighbor on the fast link has a slow disk")
+func TestRepairUsesAFastLinkToASlowDisk(t *testing.T) {
+	t.Parallel()
 	for seed := 1; seed <= 60; seed++ {
 		assert.Less(t, measureRepairWithSlowDisk(t, seed, 800*time.Millisecond), RepairLimit, "seed %d", seed)
 	}
@@ -189,9 +187,8 @@ func measureRepairWithRoundTrip(t *testing.T, seed int, roundTrip time.Duration)
 	return f.measureRepair()
 }
 
-// Repeated offers leave the narrow links at one batch of 16 KiB for each round trip of the fast link.
-func TestKnownIssueLongRoundTripSlowsARepairBesideNarrowLinks(t *testing.T) {
-	knownissue.Expect(t, "a repair leaves narrow links slowly if the fast link has a long round trip")
+func TestRepairUsesALongRoundTripBesideNarrowLinks(t *testing.T) {
+	t.Parallel()
 	for seed := 1; seed <= 5; seed++ {
 		assert.Less(t, measureRepairWithRoundTrip(t, seed, 300*time.Millisecond), RepairLimit, "seed %d", seed)
 	}

@@ -1,0 +1,158 @@
+package custody
+
+import (
+	"slices"
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/geo"
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/base/ordered"
+	"github.com/vuhara/swarmnet/internal/base/wire"
+)
+
+// Routes carry no positions, but pongs do. A drone that needs a distant holder pings a sample of the swarm, and takes the
+// first drone that is far enough, or else the farthest. It keeps that drone for all its items, so they share pings and datagrams.
+const (
+	// A new distant holder is distantMetres from the primary, and is replaced within minDistantMetres. No circle with a radius
+	// of 2 km then has both. The rest covers two drones that approach each other for 10 s.
+	distantMetres, minDistantMetres = 5000, 4500
+	// metresPerPathCost converts a path cost where either drone has no GPS fix.
+	metresPerPathCost = 600
+	// A survey pings a drone from each of surveyPartCount ranges of path costs, and the surveyFarthestCount costliest.
+	surveyPartCount, surveyFarthestCount = 6, 4
+	// A survey repeats its pings every surveyRetryInterval, and ends without the missing answers after surveyTimeout.
+	surveyRetryInterval, surveyTimeout = 500 * time.Millisecond, 3 * time.Second
+	// distanceLifetime is how long a measured distance counts, and the interval of the surveys that find no drone far enough.
+	distanceLifetime = 10 * time.Second
+)
+
+type measuredDistance struct {
+	metres     float64
+	measuredAt time.Duration
+}
+
+// survey holds the distances of other drones.
+type survey struct {
+	// distances is in the order of the first measurements. The pings of a holder renew its entry, so it stays in front.
+	distances           ordered.Map[mesh.NodeID, measuredDistance]
+	unanswered          []mesh.NodeID
+	startedAt, pingedAt time.Duration
+	reachableCount      int // at startedAt, or the least since
+	hasStarted          bool
+	checkedAt           time.Duration // of the latest advanceSurvey
+}
+
+func (t *copyTable) getFix() geo.Fix {
+	if t.config.Navigator == nil {
+		return geo.Fix{}
+	}
+	return t.config.Navigator.GetFix()
+}
+
+func (t *copyTable) handlePing(origin mesh.NodeID, pingedAt time.Duration) {
+	fix := t.getFix()
+	record := t.scratch[:0].Byte(typePong).Duration(pingedAt).Bool(fix.Valid)
+	if fix.Valid {
+		record = record.Point(fix.Position, 1)
+	}
+	t.sendRecord(origin, mesh.ClassControl, record)
+}
+
+func (t *copyTable) handlePong(origin mesh.Peer, reader *wire.Reader) {
+	pingedAt, remote := reader.Duration(), geo.Fix{Valid: reader.Bool()}
+	if remote.Valid {
+		remote.Position = reader.Point(1)
+	}
+	if reader.Err() != nil || pingedAt > t.getNow() {
+		return
+	}
+	s := &t.survey
+	if index := slices.Index(s.unanswered, origin.ID); index >= 0 {
+		s.unanswered = slices.Delete(s.unanswered, index, index+1)
+		t.getPeer(origin.ID) // so that the pong is its first proof of life
+	}
+	t.recordPong(origin, pingedAt)
+	metres := t.config.Topology.GetPathCost(origin.ID) * metresPerPathCost
+	if own := t.getFix(); own.Valid && remote.Valid {
+		metres = own.Position.Distance(remote.Position)
+	}
+	if previous := s.distances.Get(origin.ID); !s.distances.Has(origin.ID) || pingedAt > previous.measuredAt {
+		s.distances.Set(origin.ID, measuredDistance{metres, pingedAt})
+	}
+}
+
+func (s *survey) removeExpired(now time.Duration) {
+	for id, distance := range s.distances.All() {
+		if now > distance.measuredAt+distanceLifetime+surveyTimeout {
+			s.distances.Delete(id)
+		}
+	}
+}
+
+// advanceSurvey starts a survey if the latest is outdated, and reports whether one awaits answers.
+func (t *copyTable) advanceSurvey() bool {
+	now, s := t.getNow(), &t.survey
+	if s.hasStarted && now < s.checkedAt+scanInterval {
+		return len(s.unanswered) > 0
+	}
+	s.checkedAt = now
+	reachable := t.config.Topology.ListReachableDrones()
+	s.unanswered = slices.DeleteFunc(s.unanswered, func(id mesh.NodeID) bool { return now > s.startedAt+surveyTimeout || !slices.Contains(reachable, id) })
+	if len(s.unanswered) == 0 && (!s.hasStarted || now > s.startedAt+distanceLifetime || len(reachable) != s.reachableCount) {
+		t.countEvent("custody_surveys")
+		s.hasStarted, s.startedAt, s.pingedAt, s.reachableCount = true, now, now-surveyRetryInterval, len(reachable)
+		s.unanswered = t.drawSample(reachable)
+	}
+	if now >= s.pingedAt+surveyRetryInterval {
+		s.pingedAt = now
+		for _, id := range s.unanswered {
+			t.sendPing(id)
+		}
+	}
+	return len(s.unanswered) > 0
+}
+
+// drawSample returns a random drone from each equal part of reachable, and its last drones. Path costs only hint at distances.
+func (t *copyTable) drawSample(reachable []mesh.NodeID) (sample []mesh.NodeID) {
+	if len(reachable) <= surveyPartCount+surveyFarthestCount {
+		return reachable
+	}
+	nearCount := len(reachable) - surveyFarthestCount
+	for part := range surveyPartCount {
+		start, end := part*nearCount/surveyPartCount, (part+1)*nearCount/surveyPartCount
+		sample = append(sample, reachable[start+t.config.Environment.Random.IntN(end-start)])
+	}
+	return append(sample, reachable[nearCount:]...)
+}
+
+// chooseDistantHolder returns the drone that should fill the vacancy of c or replace its distant holder, or 0.
+// mustWait reports that a survey has yet to decide.
+func (t *copyTable) chooseDistantHolder(c *Copy) (chosen mesh.NodeID, mustWait bool) {
+	current := c.assignment.distant
+	if !c.isWaiting || !c.IsPrimary() || current != 0 && t.survey.distances.Get(current).metres >= minDistantMetres {
+		return 0, false
+	}
+	if h := c.findHolder(current); h != nil && h.isFar && !t.survey.distances.Has(current) {
+		return 0, true // its first pong is due
+	}
+	farthestMetres := -1.0
+	for id, distance := range t.survey.distances.All() {
+		switch {
+		case distance.metres <= farthestMetres || c.assignment.hasDrone(id) || !t.canHold(c, id) || t.areOffersSuspended(c, id):
+		case !t.config.Topology.IsReachable(id):
+		case distance.metres >= distantMetres:
+			return id, false
+		default:
+			chosen, farthestMetres = id, distance.metres
+		}
+	}
+	if mustWait = t.advanceSurvey(); mustWait || current != 0 {
+		return 0, mustWait
+	}
+	return chosen, false
+}
+
+func (t *copyTable) needsDistantHolder(c *Copy) bool {
+	chosen, mustWait := t.chooseDistantHolder(c)
+	return chosen != 0 || mustWait
+}
