@@ -101,6 +101,8 @@ func (d Detector) prepareFrame(frame *thermal.Frame, info *frameInfo) *thermal.F
 		info.Skipped, info.MissWarnings = VerdictBlank, []string{"blank image: it has no contrast"}
 	case frame.Class == modality.Document:
 		info.Skipped, info.MissWarnings = VerdictNotThermal, []string{"not a thermal image: it looks like a document or a screenshot"}
+	case frame.Class == modality.TestPattern:
+		info.Skipped, info.MissWarnings = VerdictNotThermal, []string{"not a thermal image: it looks like a color test pattern; check the camera and its video link"}
 	case !frame.Class.IsThermal():
 		info.Skipped, info.MissWarnings = VerdictNotThermal, []string{"not a thermal image: it looks like a visible-light photo; send the thermal camera's file"}
 	case frame.Class == modality.FalseColor:

@@ -16,10 +16,11 @@ const (
 	Photo
 	Document
 	Uncertain // gray, and more like a photo than thermal images usually are
+	TestPattern
 )
 
 // IsThermal reports whether a picture of this class should be scanned for people.
-func (c Class) IsThermal() bool { return c != Photo && c != Document }
+func (c Class) IsThermal() bool { return c != Photo && c != Document && c != TestPattern }
 
 // Rejecting a thermal image can hide a survivor, so a photo needs strong evidence. journal/modality.md
 // has the distributions behind these limits.
@@ -45,6 +46,9 @@ func Classify(picture image.Image) Class {
 	luma := reduceLuma(picture)
 	if isPrintedPage(luma) {
 		return Document
+	}
+	if isTestPattern(picture) {
+		return TestPattern
 	}
 	colors := measureColors(picture)
 	if colors.scatter > maxPaletteScatter {

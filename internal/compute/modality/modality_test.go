@@ -10,9 +10,12 @@ import (
 	"math"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/internal/testbed/sampledata"
 )
 
 func loadPicture(t testing.TB, path string) image.Image {
@@ -90,6 +93,30 @@ func TestAPageOfTextIsADocumentButOneDarkFigureIsNot(t *testing.T) {
 		return [3]float64{level, level, level}
 	})
 	require.Equal(t, Thermal, Classify(saturatedBlackHot))
+}
+
+func TestColorBarsAreAPattern(t *testing.T) {
+	for _, level := range []uint8{191, 255} {
+		bars := image.NewRGBA(image.Rect(0, 0, 640, 512))
+		for index := range uint8(8) {
+			bar := image.NewUniform(color.RGBA{index & 1 * level, index >> 1 & 1 * level, index >> 2 * level, 255})
+			draw.Draw(bars, image.Rect(80*int(index), 0, 640, 400), bar, image.Point{}, draw.Src)
+		}
+		require.Equal(t, TestPattern, Classify(recolorImage(t, bars, func(channels [3]float64, _ float64) [3]float64 { return channels })))
+	}
+}
+
+func TestNoRealSceneInARainbowPaletteIsAPattern(t *testing.T) {
+	paths, _ := filepath.Glob(sampledata.GetPath(t, "thermal/val") + "/*1.jpg") // the pattern is valid
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		for _, palette := range [][][3]float64{
+			{{255, 0, 255}, {0, 0, 255}, {0, 255, 255}, {0, 255, 0}, {255, 255, 0}, {255, 0, 0}},
+			{{0, 0, 0}, {220, 0, 220}, {0, 0, 170}, {0, 220, 220}, {0, 170, 0}, {230, 230, 0}, {190, 0, 0}, {255, 255, 255}},
+		} {
+			require.False(t, isTestPattern(applyPalette(t, loadPicture(t, path), palette)), path)
+		}
+	}
 }
 
 func TestClassifyAcceptsAnyShapeAndOrigin(t *testing.T) {
