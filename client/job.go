@@ -33,6 +33,8 @@ type JobRequest struct {
 	Kind  string
 	Name  string // a label, such as the file name, for listings and the survivor report
 	Batch string // a label that groups jobs in listings and summaries
+	// Source identifies the content in place of the digest of Input. Reports with one Source are one sighting.
+	Source string
 	// RetryOf names a job that ended without a result. The new job inherits its kind, name and batch, and
 	// without Input also its input, if the handheld still has that. A job is retried at most once.
 	RetryOf   string
@@ -52,6 +54,7 @@ type Job struct {
 	Kind        string    `json:"kind"`
 	Name        string    `json:"name,omitempty"`
 	Batch       string    `json:"batch,omitempty"`
+	Source      string    `json:"source,omitempty"`
 	SubmittedBy string    `json:"submitted_by,omitempty"` // the callsign of the phone that submitted it
 	InputSHA256 string    `json:"input_sha256,omitempty"`
 	RetryOf     string    `json:"retry_of,omitempty"`
@@ -172,6 +175,9 @@ func (h *Handheld) SubmitJob(ctx context.Context, request JobRequest) (Job, erro
 		"allow_late": {strconv.FormatBool(request.AllowLate)},
 		"urgent":     {strconv.FormatBool(request.Urgent)},
 		"report":     {strconv.FormatBool(!request.NoReport)},
+	}
+	if request.Source != "" {
+		query.Set("source", request.Source)
 	}
 	if request.Deadline != 0 {
 		query.Set("deadline", request.Deadline.String())

@@ -23,6 +23,8 @@ type JobQuery struct {
 	Before          string // the ID of the job that precedes the page
 	Limit           int    // 0 selects the handheld's default
 	Batch           string
+	Source          string // selects the jobs whose Source starts with it
+	IdempotencyKey  string
 	States          []JobState
 	Findings        []Finding
 	OmitsSuperseded bool // leave out the jobs that were retried
@@ -40,6 +42,11 @@ func (h *Handheld) QueryJobs(ctx context.Context, query JobQuery) (JobList, erro
 	values := url.Values{
 		"before": {query.Before}, "batch": {query.Batch}, "state": {joinNames(query.States)}, "finding": {joinNames(query.Findings)},
 		"superseded": {strconv.FormatBool(!query.OmitsSuperseded)},
+	}
+	for name, value := range map[string]string{"source": query.Source, "idempotency_key": query.IdempotencyKey} {
+		if value != "" {
+			values.Set(name, value)
+		}
 	}
 	if query.Limit != 0 {
 		values.Set("limit", strconv.Itoa(query.Limit))

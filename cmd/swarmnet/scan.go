@@ -54,5 +54,6 @@ func init() {
 	flags.Float64Var(&minConfidence, "min-confidence", 0, "lowest confidence to report, from 0 to 1 (default: the threshold that the drones use)")
 	flags.BoolVar(&options.Annotate, "annotate", false, "write each picture with its boxes to IMAGE.annotated.png in the output directory")
 	flags.StringVar(&options.OutputDirectory, "out", ".", "output directory of --annotate")
+	cli.AddTrustFlag(command, &options.TrustsSidecar)
 	rootCommand.AddCommand(command)
 }

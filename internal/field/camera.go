@@ -106,7 +106,7 @@ func assembleCamera(p *process, config DroneConfig, droneConfig *assembly.Config
 func (p *process) recordPoses(poses *camera.PoseHistory, navigator geo.Navigator, vehicle *autopilot.Vehicle) {
 	origin := p.keyring.GetRoster().Origin
 	if vehicle != nil {
-		vehicle.RequestAttitude(!poses.Mount.IsFixed())
+		vehicle.RequestPose(autopilot.PoseNeeds{Attitude: true, Gimbal: !poses.Mount.IsFixed(), FieldOfView: poses.Mount.HorizontalFOVDegrees == 0})
 	}
 	p.loop.Every(camera.SampleInterval, func() {
 		var pose autopilot.Pose

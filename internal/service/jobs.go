@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -177,8 +178,12 @@ func (t *JobTable) awaitRecovery(ctx context.Context, status job.Status) (job.St
 // VisitJobs calls visit with the user's jobs that query selects, newest first, until it returns false.
 // It ignores query.Limit. It reads the disk outside the loop, and its memory does not grow with the ledger.
 func (u User) VisitJobs(ctx context.Context, query client.JobQuery, visit func(Job) bool) error {
+	isAdded, err := u.Jobs.listAddedJobs(ctx, query.Batch)
+	if err != nil {
+		return err
+	}
 	for before := query.Before; ; {
-		ledger, err := readOnLoop(ctx, u.Handheld, func() (iter.Seq2[job.Status, error], error) { return u.member.Jobs.Read(before) })
+		ledger, err := readOnLoop(ctx, u.Handheld, func() (iter.Seq2[job.Status, error], error) { return u.readLedger(before, query.IdempotencyKey) })
 		if errors.Is(err, store.ErrNotFound) {
 			return fmt.Errorf("job %q %w in the ledger of %s", before, ErrNotFound, u.member.ID)
 		}
@@ -199,7 +204,7 @@ func (u User) VisitJobs(ctx context.Context, query client.JobQuery, visit func(J
 			if err != nil {
 				return err
 			}
-			if status, exists := u.Jobs.applyRefusal(status); exists && u.isSelected(query, status) {
+			if status, exists := u.Jobs.applyRefusal(status); exists && u.isSelected(query, status, isAdded) {
 				chunk = append(chunk, status)
 			}
 			if len(chunk) == listingChunkLength {
@@ -219,12 +224,26 @@ func (u User) VisitJobs(ctx context.Context, query client.JobQuery, visit func(J
 	}
 }
 
-func (u User) isSelected(query client.JobQuery, status job.Status) bool {
+// readLedger returns the jobs that precede the job before. A key, unless it is empty, selects its job or none.
+func (u User) readLedger(before, key string) (iter.Seq2[job.Status, error], error) {
+	if key == "" {
+		return u.member.Jobs.Read(before)
+	}
+	status, err := u.member.Jobs.FindByKey(u.ScopeKey(key))
+	return func(yield func(job.Status, error) bool) {
+		if !errors.Is(err, store.ErrNotFound) {
+			yield(status, err)
+		}
+	}, nil
+}
+
+func (u User) isSelected(query client.JobQuery, status job.Status, isAddedToBatch map[string]bool) bool {
 	current := Job{Status: status}
-	if u.Phone != "" || query.Batch != "" {
+	if u.Phone != "" || query.Batch != "" || query.Source != "" {
 		current = newJob(status, nil)
 	}
-	return u.CanSee(current.Phone) && (query.Batch == "" || query.Batch == current.Batch) &&
+	return u.CanSee(current.Phone) && (query.Batch == "" || query.Batch == current.Batch || len(isAddedToBatch) > 0 && isAddedToBatch[status.ID.String()]) &&
+		strings.HasPrefix(current.Source, query.Source) &&
 		(len(query.States) == 0 || slices.Contains(query.States, client.JobState(current.State))) &&
 		(len(query.Findings) == 0 || slices.Contains(query.Findings, current.GetFinding()))
 }

@@ -32,6 +32,8 @@ const (
 type Labels struct {
 	Name  string `json:"name,omitempty"`
 	Batch string `json:"batch,omitempty"`
+	// Source identifies the input's content where InputSHA256 does not, as that of a video's frame changes with its telemetry.
+	Source string `json:"source,omitempty"`
 	// ShouldReport sends a survivor report if the job commits a scan that found people.
 	ShouldReport bool   `json:"report,omitempty"`
 	RetryOf      string `json:"retry_of,omitempty"`
@@ -43,14 +45,22 @@ type Labels struct {
 	PositionSource string           `json:"position_source,omitempty"`
 }
 
-// ValidateLengths checks the lengths of Name and Batch.
+// ValidateLengths checks the lengths of Name, Batch and Source.
 func (l Labels) ValidateLengths() error {
-	for field, text := range map[string]string{"name": l.Name, "batch": l.Batch} {
+	for field, text := range map[string]string{"name": l.Name, "batch": l.Batch, "source": l.Source} {
 		if len(text) > MaxNameBytes {
 			return fmt.Errorf("%w: %s has %d bytes, limit is %d", job.ErrInvalidRequest, field, len(text), MaxNameBytes)
 		}
 	}
 	return nil
+}
+
+// GetImageDigest returns the client.SurvivorReport.ImageDigest of the job's input.
+func (l Labels) GetImageDigest() string {
+	if l.Source != "" {
+		return fmt.Sprintf("%.8x", sha256.Sum256([]byte(l.Source)))
+	}
+	return fmt.Sprintf("%.8x", l.InputSHA256)
 }
 
 // FormatBatchLabel returns the label under which recipients see the files of one command, or the frames of one video, as one item.

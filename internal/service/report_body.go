@@ -3,7 +3,6 @@ package service
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"image"
 	"image/jpeg"
 	"slices"
@@ -149,7 +148,7 @@ func (b reportBuilder) describeResult() client.SurvivorReport {
 	report := client.SurvivorReport{
 		JobID: b.final.ID.String(), Kind: b.final.Kind, ImageName: b.final.Name, SubmittedBy: b.final.Phone, Batch: b.final.Batch,
 		DetectionCount: len(b.result.Detections), Confidence: b.result.Detections[0].Confidence, CapturedAt: b.result.CapturedAt,
-		CameraTime: b.result.CameraTime, ImageDigest: fmt.Sprintf("%.8x", b.final.InputSHA256),
+		CameraTime: b.result.CameraTime, ImageDigest: b.final.GetImageDigest(),
 	}
 	warningBytes := 0
 	for _, warning := range b.result.Warnings {

@@ -308,6 +308,7 @@ func (u User) postJob(ctx context.Context, request JobRequest) (Job, <-chan sync
 		var err error
 		submitted, err = u.startUserJob(request)
 		if err == nil {
+			u.Jobs.addToBatch(submitted, request.Batch)
 			u.Submitter.syncJob(submitted, synced)
 		}
 		started <- err
@@ -404,7 +405,7 @@ func (s *Submitter) inheritRequest(request *JobRequest, retried Job) error {
 	}
 	request.Kind, request.Name, request.Batch, request.Phone = retried.Kind, retried.Name, retried.Batch, retried.Phone
 	request.ShouldReport, request.IdempotencyKey = request.ShouldReport && retried.ShouldReport && !retried.IsReportWithdrawn, retryKeyPrefix+request.RetryOf
-	request.Position, request.PositionSource = retried.Position, retried.PositionSource
+	request.Source, request.Position, request.PositionSource = retried.Source, retried.Position, retried.PositionSource
 	return nil
 }
 

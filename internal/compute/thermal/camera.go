@@ -138,6 +138,9 @@ func (m *metadata) getCamera(frame *Frame) *Camera {
 		camera.Pose = cmp.Or(camera.Pose, NewPose(getAngle("Yaw"), getAngle("Pitch"), getAngle("Roll")))
 	}
 	camera.CheckHeading(m.getNumber("FlightYawDegree", "VehicleOrientationNED/Yaw"))
+	if m.values[UnverifiedSubtitlesProperty] != "" {
+		camera.AddReason(reasonSubtitles)
+	}
 	if height := m.getNumber("RelativeAltitude", "AboveGroundAltitude", "CameraPositionFLU/Z"); !math.IsNaN(height) {
 		camera.HeightM = height
 	}

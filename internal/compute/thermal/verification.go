@@ -16,10 +16,14 @@ const (
 	// zoneOffsetStep divides the offset of every time zone.
 	zoneOffsetStep = 15 * time.Minute
 
-	reasonHeading = "the gimbal's yaw differs from the aircraft's heading, so the camera was turned or its compass is off"
-	reasonLaser   = "the laser's target is not where the camera's position and angles put it"
-	reasonFixAge  = "the time of the file's GPS fix differs from that of the exposure"
-	reasonSources = "the file's position differs from the autopilot's at the time of the file"
+	// UnverifiedSubtitlesProperty is the XMP property of a video's frame whose position comes from a file that may be of another recording.
+	UnverifiedSubtitlesProperty = "UnverifiedSubtitles"
+
+	reasonHeading   = "the gimbal's yaw differs from the aircraft's heading, so the camera was turned or its compass is off"
+	reasonLaser     = "the laser's target is not where the camera's position and angles put it"
+	reasonFixAge    = "the time of the file's GPS fix differs from that of the exposure"
+	reasonSubtitles = "no start time shows that the .SRT file is of this recording; if it is of another, the position is wrong by any distance"
+	reasonSources   = "the file's position differs from the autopilot's at the time of the file"
 )
 
 // GetRotation returns the rotation of north-east-down axes that p describes.
@@ -60,6 +64,9 @@ func (c *Camera) CheckHeading(headingDegrees float64) {
 		c.AddOtherPose(forward, reasonHeading)
 	}
 }
+
+// SetGPSAccuracy sets c.PositionErrorM from a receiver's estimate of one standard deviation.
+func (c *Camera) SetGPSAccuracy(accuracyM float64) { c.PositionErrorM = max(0, 2*accuracyM-gpsErrorM) }
 
 // addPositionError records that two inputs disagree by errorM.
 func (c *Camera) addPositionError(errorM float64, reason string) {

@@ -16,7 +16,7 @@ const (
 	// minIdleFrameCount consecutive frames must follow an idle link, because a busy one may pause between two frames by chance.
 	minIdleFrameCount = 3
 	// The pauses of a busy link can stay within boundaryBytes of the frames' ends for many frames. Unless they are within
-	// partHeaderBytes, each busy frame therefore needs an idle one, up to maxIdleFrameCount.
+	// partHeaderBytes or follow whole blocks, each busy frame therefore needs an idle one, up to maxIdleFrameCount.
 	maxIdleFrameCount, partHeaderBytes = 32, 256
 )
 
@@ -31,9 +31,9 @@ type backlogMeter struct {
 	longestWait                 readWait
 	secondLongestWait           time.Duration
 	offset, previousPauseOffset int64
-	// missingIdleCount is the number of frames that must still follow an idle link.
+	// missingIdleCount is the number of frames that must still follow an idle link. A link counts as busy from its start.
 	missingIdleCount int
-	// headerPauseCount is the number of consecutive idle frames whose pause was within partHeaderBytes of the next frame.
+	// headerPauseCount is the number of consecutive idle frames whose pause was within partHeaderBytes of the next frame, or after whole blocks.
 	headerPauseCount int
 }
 
@@ -45,6 +45,9 @@ type readWait struct {
 
 // addChunk records data that arrived elapsed after the previous chunk. Of that time, the reader spent wait waiting for it.
 func (m *backlogMeter) addChunk(data []byte, wait, elapsed time.Duration) {
+	if m.offset == 0 {
+		m.missingIdleCount = maxIdleFrameCount
+	}
 	m.lag, m.recentWaits = m.lag+elapsed, append(m.recentWaits, readWait{m.offset, wait})
 	m.offset, m.tail = m.offset+int64(len(data)), append(m.tail, data...)
 	for _, rest, isFound := bytes.Cut(m.tail, []byte(frameMarker)); isFound; _, rest, isFound = bytes.Cut(rest, []byte(frameMarker)) {
@@ -76,8 +79,9 @@ func (m *backlogMeter) startFrame(offset int64) {
 		m.rankWait(slices.MaxFunc(m.recentWaits, func(a, b readWait) int { return cmp.Compare(a.duration, b.duration) }))
 	}
 	pause := m.longestWait
-	isAtWriteEnd := pause.offset >= offset-boundaryBytes || (pause.offset-m.previousPauseOffset)%boundaryBytes == 0
-	if m.headerPauseCount++; pause.offset < offset-partHeaderBytes {
+	isAfterBlocks := (pause.offset-m.previousPauseOffset)%boundaryBytes == 0
+	isAtWriteEnd := pause.offset >= offset-boundaryBytes || isAfterBlocks
+	if m.headerPauseCount++; pause.offset < offset-partHeaderBytes && !isAfterBlocks {
 		m.headerPauseCount = 0
 	}
 	switch {

@@ -129,8 +129,7 @@ func TestBurstsOfAboutOneFrameDoNotEndABacklog(t *testing.T) {
 	}
 }
 
-func TestKnownIssueBurstsOfOneFrameHideALag(t *testing.T) {
-	knownissue.Expect(t, "while each burst of a congested link ends near the end of a frame, it looks like a slow camera on an idle link")
+func TestBurstsOfAboutOneFrameHideNoLag(t *testing.T) {
 	require.Greater(t, measureBurstLag(25_000, 17*1448), 990*testFrameInterval)
 }
 

@@ -64,7 +64,7 @@ func decodeSamples(ctx context.Context, source string, hasCounts bool, visit fun
 		pixelFormat = "gray16le"
 	}
 	input := source
-	if IsStream(source) && !isRTSP(source) {
+	if IsStream(source) && !IsRTSP(source) {
 		input = downloadSource
 	}
 	command, release, err := newCommand(ctx, "ffmpeg", input, "-loglevel", "repeat+level+"+logLevel, "-map", "0:V:0", "-filter_threads", "1", "-vf", filter,
@@ -120,9 +120,9 @@ func decodeSamples(ctx context.Context, source string, hasCounts bool, visit fun
 	case checkSignal(err) != nil:
 		return checkSignal(err)
 	case lastMessage != "":
-		return fmt.Errorf("unreadable video: %s", lastMessage)
+		return newUnreadableError(lastMessage)
 	case err != nil:
-		return fmt.Errorf("ffmpeg: %w", err)
+		return newUnreadableError(err.Error())
 	}
 	return nil
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"fmt"
 	"io"
 	"os/exec"
 	"sync/atomic"
@@ -69,7 +68,7 @@ func (d *download) copyStream(ctx context.Context, source string, decoder io.Wri
 	case ctx.Err() != nil:
 		return nil
 	case log.Len() > 0:
-		return cmp.Or(checkSignal(err), fmt.Errorf("unreadable video: %s", cleanMessage(log.String())))
+		return cmp.Or(checkSignal(err), newUnreadableError(log.String()))
 	}
 	return cmp.Or(checkSignal(err), err)
 }

@@ -3,6 +3,7 @@ package video
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -42,12 +43,22 @@ type Frame struct {
 	// ClipDuration is zero if it is unknown.
 	ClipDuration time.Duration
 
-	shift *geo.Point // of the picture since the previous selected frame, or nil if that is unknown
+	pixelDigest [sha256.Size]byte
+	shift       *geo.Point // of the picture since the previous selected frame, or nil if that is unknown
 }
 
 // FormatName appends the frame's offset to name as a media fragment, as in "clip.mp4#t=12.3".
 func (f Frame) FormatName(name string) string {
 	return fmt.Sprintf("%s#t=%.1f", name, f.Offset.Seconds())
+}
+
+// FormatSource returns the service.Labels.Source of the frame in the clip whose file has videoDigest, or "" if that is empty.
+// It depends on the frame's pixels and offset, and not on its telemetry.
+func (f Frame) FormatSource(videoDigest string) string {
+	if videoDigest == "" {
+		return ""
+	}
+	return fmt.Sprintf("%s/%d/%.8x", videoDigest, f.Offset.Milliseconds(), f.pixelDigest)
 }
 
 // NameResolution is the step to which FormatName rounds an offset.
@@ -70,9 +81,8 @@ func ParseFrameName(frameName string) (name string, offset time.Duration) {
 
 // Reader selects the frames of one clip or of one connection to a stream.
 type Reader struct {
-	Source string
-	// IgnoresSidecar leaves a clip only the telemetry of its subtitle tracks.
-	IgnoresSidecar bool
+	Source  string
+	Sidecar Sidecar
 	// OnFrame gets the frames in order. While it blocks, a clip waits, and a stream loses the frames beyond streamQueueLength.
 	OnFrame func(Frame)
 	// OnGap gets the parts that could not be read. It may run concurrently with OnFrame.
@@ -81,7 +91,6 @@ type Reader struct {
 	FindCamera func(receivedAt time.Time) *thermal.Camera
 
 	requiredOffsets  map[time.Duration]bool
-	sidecar          KnownSidecar
 	clip             clipInfo
 	isStream         bool
 	startedAt        time.Time
@@ -96,7 +105,10 @@ func (r *Reader) ReadFrames(ctx context.Context) (duration time.Duration, err er
 	r.isStream, r.startedAt, r.queue = IsStream(r.Source), time.Now(), make(chan Frame, streamQueueLength)
 	if !r.isStream {
 		r.queue = make(chan Frame)
-		r.clip, err = probeClip(ctx, r.Source, r.IgnoresSidecar, r.sidecar)
+		r.clip, err = probeClip(ctx, r.Source)
+		if err == nil {
+			err = r.clip.loadTelemetry(ctx, r.Source, r.Sidecar)
+		}
 		if err != nil {
 			return 0, err
 		}
@@ -133,7 +145,7 @@ func (r *Reader) addSample(next sample) {
 	offset, playTime, previousOffset := next.timestamp, next.timestamp, r.latest.offset
 	if r.isStream {
 		previousOffset = r.clock.offset
-		if isRTSP(r.Source) {
+		if IsRTSP(r.Source) {
 			r.clock.addTimestampedFrame(next.decodedAt, next.timestamp, r.startedAt)
 		} else {
 			r.clock.addFrame(getArrivalTime(next.timestamp))
@@ -181,7 +193,10 @@ func (r *Reader) selectLatest() {
 	if frame.IsFirst = r.selected.detail == nil; !frame.IsFirst {
 		frame.shift = r.selected.findShift(r.latest, 2*maxShift, minTrackingCorrelation)
 	}
-	frame.JPEG, r.selected = encodeJPEG(r.latestPicture, r.clip.telemetry.findCapture(frame.Offset)), r.latest
+	frame.pixelDigest = sha256.Sum256(r.latestPicture.Y)
+	captured := r.clip.telemetry.findCapture(frame.Offset)
+	captured.isUnverified = r.clip.isUnverified
+	frame.JPEG, r.selected = encodeJPEG(r.latestPicture, captured), r.latest
 	if r.isStream && len(r.queue) == cap(r.queue) {
 		r.OnGap(newGap(frame.PreviousOffset, frame.Offset, "the scans are slower than the stream"))
 		return

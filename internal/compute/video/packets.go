@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"maps"
 	"os"
@@ -204,7 +203,7 @@ func (r *packetReader) readPackets(ctx context.Context, path string) error {
 	logReader.Wait()
 	r.damagedFrames = append(r.damagedFrames, removeJoints(corruptFrames, r.joints)...)
 	if err := command.Wait(); err != nil {
-		return cmp.Or(ctx.Err(), checkSignal(err), fmt.Errorf("unreadable video: ffprobe: %w", err))
+		return cmp.Or(ctx.Err(), checkSignal(err), newUnreadableError(err.Error()))
 	}
 	return nil
 }

@@ -7,23 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"regexp"
 	"strings"
-	"syscall"
 	"time"
-
-	"github.com/vuhara/swarmnet/internal/base/input"
 )
 
-const (
-	// MaxSidecarBytes holds about four hours of telemetry at 30 cues a second.
-	MaxSidecarBytes = 128 << 20
-	// maxSubtitleIndex bounds the tracks that are tried for telemetry, since each costs a pass over the file.
-	maxSubtitleIndex = 8
-)
+// maxSubtitleIndex bounds the tracks that are tried for telemetry, since each costs a pass over the file.
+const maxSubtitleIndex = 8
 
 // deepFormatPattern matches the pixel formats that hold sensor counts: gray with more than 8 bits, and color with more than 10.
 var deepFormatPattern = regexp.MustCompile(`^(gray|ya)(9|1\d)|(p1[2-6]|48|64)[lb]e$`)
@@ -34,10 +25,13 @@ type clipInfo struct {
 	duration  time.Duration
 	telemetry telemetry
 	// gaps holds the parts that are missing or damaged, whatever the decoder reports.
-	gaps      []Gap
-	hasCounts bool
-	// sidecarWarning says why the sidecar file was ignored. That of a longer recording gives a trimmed clip wrong positions.
-	sidecarWarning string
+	gaps            []Gap
+	hasCounts       bool
+	createdAt       time.Time // zero if it is unknown
+	subtitleIndexes []int
+	// sidecarErr says why the sidecar file was ignored. isUnverified is set if it is used although its start time does not match.
+	sidecarErr   error
+	isUnverified bool
 }
 
 // probedFile is the output of ffprobe.
@@ -87,13 +81,13 @@ func readOutput(ctx context.Context, program, path string, arguments ...string) 
 	defer release()
 	output, err := command.Output()
 	if exit, isExit := errors.AsType[*exec.ExitError](err); isExit {
-		err = cmp.Or(checkSignal(err), fmt.Errorf("unreadable video: %s", cmp.Or(cleanMessage(string(exit.Stderr)), exit.Error())))
+		err = cmp.Or(checkSignal(err), newUnreadableError(cmp.Or(string(exit.Stderr), exit.Error())))
 	}
 	return output, cmp.Or(ctx.Err(), err)
 }
 
-// probeClip prefers the telemetry of a sidecar file to that of a subtitle track.
-func probeClip(ctx context.Context, path string, ignoresSidecar bool, known KnownSidecar) (info clipInfo, err error) {
+// probeClip returns all but the telemetry.
+func probeClip(ctx context.Context, path string) (info clipInfo, err error) {
 	output, err := readOutput(ctx, "ffprobe", path, "-of", "json", "-show_entries", "format=format_name,start_time,duration:format_tags=creation_time:"+
 		"stream=index,codec_type,codec_name,pix_fmt,time_base,duration,nb_frames:stream_disposition=attached_pic:stream_tags=DURATION")
 	if err != nil {
@@ -104,14 +98,13 @@ func probeClip(ctx context.Context, path string, ignoresSidecar bool, known Know
 		return info, fmt.Errorf("parse the output of ffprobe: %w", err)
 	}
 	var tracks []probedStream
-	var subtitleIndexes []int
 	for _, stream := range probed.Streams {
 		switch {
 		case stream.Type == "video" && stream.Disposition.AttachedPicture == 0:
 			tracks = append(tracks, stream)
 			info.duration = cmp.Or(info.duration, convertSeconds(stream.DurationS), parseTimecode(stream.Tags.Duration))
 		case (stream.Codec == "mov_text" || stream.Codec == "subrip") && stream.Index <= maxSubtitleIndex:
-			subtitleIndexes = append(subtitleIndexes, stream.Index)
+			info.subtitleIndexes = append(info.subtitleIndexes, stream.Index)
 		}
 	}
 	if len(tracks) == 0 {
@@ -124,51 +117,31 @@ func probeClip(ctx context.Context, path string, ignoresSidecar bool, known Know
 		info.gaps = append(info.gaps, newGap(0, info.duration, fmt.Sprintf("the file has %d video tracks, and only the first is read", len(tracks))))
 	}
 	info.hasCounts = deepFormatPattern.MatchString(tracks[0].PixelFormat)
-	if !ignoresSidecar {
-		info.telemetry, err = readSidecar(known.listPaths(path))
+	info.createdAt, _ = time.Parse(time.RFC3339, probed.Format.Tags.CreationTime) // many formats state none
+	return info, nil
+}
+
+// loadTelemetry prefers the telemetry of a sidecar file to that of a subtitle track.
+func (info *clipInfo) loadTelemetry(ctx context.Context, path string, sidecar Sidecar) error {
+	content, err := sidecar.readFile(path)
+	if cues := parseSubtitles(content); cues.hasPosition() {
+		var isVerified bool
+		if isVerified, info.sidecarErr = sidecar.matchCues(cues, *info); info.sidecarErr == nil {
+			info.telemetry, info.isUnverified = cues, !isVerified
+		}
 	}
-	if known.RecordingID != "" && info.telemetry.getRecordingID() != known.RecordingID {
-		info.telemetry = nil
-	}
-	if info.telemetry.isLongerThan(info.duration) {
-		info.telemetry, info.sidecarWarning = nil, "the .SRT file is ignored because it is longer than the video; scan the untrimmed recording"
-	}
-	if info.telemetry.compareWithClip(path, probed, known.RecordingID).IsStale {
-		info.telemetry, info.sidecarWarning = nil, ErrForeignSidecar.Error()
-	}
-	for _, index := range subtitleIndexes {
+	for _, index := range info.subtitleIndexes {
 		if len(info.telemetry) > 0 {
 			break
 		}
 		// A damaged track must not prevent the scan. The report counts the frames that have no telemetry.
 		subtitles, trackErr := readOutput(ctx, "ffmpeg", path, "-map", fmt.Sprintf("0:%d", index), "-fs", fmt.Sprint(MaxSidecarBytes), "-f", "srt", "pipe:1")
 		if errors.Is(trackErr, ErrDecoderKilled) {
-			return info, trackErr
+			return trackErr
 		}
 		info.telemetry = parseSubtitles(subtitles)
 	}
-	return info, err
-}
-
-// ListSidecarPaths returns the paths at which a clip's telemetry may be.
-func ListSidecarPaths(clipPath string) []string {
-	stem := strings.TrimSuffix(clipPath, filepath.Ext(clipPath))
-	return []string{stem + ".SRT", stem + ".srt"}
-}
-
-// readSidecar reads the first of paths that is a regular file.
-func readSidecar(paths []string) (telemetry, error) {
-	for _, path := range paths {
-		if info, err := os.Stat(path); errors.Is(err, os.ErrNotExist) || errors.Is(err, syscall.ENAMETOOLONG) || err == nil && !info.Mode().IsRegular() {
-			continue
-		}
-		content, err := input.ReadFile(path, MaxSidecarBytes)
-		if err != nil {
-			return nil, fmt.Errorf("read the telemetry in %s: %w", path, err)
-		}
-		return parseSubtitles(content), nil
-	}
-	return nil, nil
+	return err
 }
 
 // IsReadable reports whether ffprobe can open a clip. An MP4 file that is still being written has no index yet.

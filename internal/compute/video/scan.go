@@ -37,13 +37,13 @@ type scannedFrame struct {
 // Scan runs scanFrame on the selected frames of source, parallelCount at a time. It returns an error if any part
 // could not be read or scanned. The report is nil only if there was no frame.
 func Scan(ctx context.Context, source string, parallelCount int, scanFrame FrameScanner) (*Report, error) {
-	report, _, err := ScanSightings(ctx, source, parallelCount, scanFrame, nil, KnownSidecar{})
+	report, _, err := ScanSightings(ctx, source, parallelCount, scanFrame, nil, Sidecar{})
 	return report, err
 }
 
 // ScanSightings is Scan, and also returns each person's sightings. It selects each frame
 // whose RoundOffset is in requiredOffsets.
-func ScanSightings(ctx context.Context, source string, parallelCount int, scanFrame FrameScanner, requiredOffsets map[time.Duration]bool, sidecar KnownSidecar) (*Report, [][]Sighting, error) {
+func ScanSightings(ctx context.Context, source string, parallelCount int, scanFrame FrameScanner, requiredOffsets map[time.Duration]bool, sidecar Sidecar) (*Report, [][]Sighting, error) {
 	var (
 		workers  errgroup.Group
 		readGaps []Gap
@@ -52,7 +52,7 @@ func ScanSightings(ctx context.Context, source string, parallelCount int, scanFr
 	)
 	workers.SetLimit(parallelCount)
 	ordered := make(chan chan scannedFrame, 4*parallelCount)
-	reader := Reader{Source: source, requiredOffsets: requiredOffsets, sidecar: sidecar, OnGap: func(gap Gap) { readGaps = append(readGaps, gap) }, OnFrame: func(frame Frame) {
+	reader := Reader{Source: source, requiredOffsets: requiredOffsets, Sidecar: sidecar, OnGap: func(gap Gap) { readGaps = append(readGaps, gap) }, OnFrame: func(frame Frame) {
 		pending := make(chan scannedFrame, 1)
 		ordered <- pending
 		workers.Go(func() error {
@@ -75,8 +75,8 @@ func ScanSightings(ctx context.Context, source string, parallelCount int, scanFr
 	if m.report.FrameCount == 0 {
 		return nil, nil, cmp.Or(readErr, errors.New("the video has no frame"))
 	}
-	if reader.clip.sidecarWarning != "" {
-		m.report.Warnings = append(m.report.Warnings, reader.clip.sidecarWarning)
+	if reader.clip.sidecarErr != nil {
+		m.report.Warnings = append(m.report.Warnings, reader.clip.sidecarErr.Error())
 	}
 	err := cmp.Or(readErr, m.firstErr)
 	if err == nil && len(readGaps) > 0 {

@@ -46,17 +46,13 @@ var ErrDecoderKilled = errors.New("a signal ended the video's decoder")
 // FileExtensions lists the lower-case extensions of clips.
 var FileExtensions = []string{".mp4", ".mov", ".m4v", ".mkv", ".webm", ".avi", ".ts", ".mts", ".m2ts", ".mpg", ".mpeg", ".wmv", ".flv", ".3gp"}
 
-var (
-	streamScheme = regexp.MustCompile(`^(?i)(rtsps?|https?)://`)
-	// messagePrefix matches the component or the input with which ffmpeg starts a message, and any URL, which may hold a password.
-	messagePrefix = regexp.MustCompile(`\[[^\]]* @ \w+\] |(` + inputURL + `|pipe:0):? ?|\w+://\S+ ?`)
-)
+var streamScheme = regexp.MustCompile(`^(?i)(rtsps?|https?)://`)
 
 // IsStream reports whether source is the URL of an RTSP stream, or of an MJPEG stream over HTTP.
 func IsStream(source string) bool { return streamScheme.MatchString(source) }
 
-// isRTSP reports whether source is a stream whose frames have the camera's timestamps.
-func isRTSP(source string) bool {
+// IsRTSP reports whether source is a stream whose frames have the camera's timestamps.
+func IsRTSP(source string) bool {
 	return strings.HasPrefix(strings.ToLower(streamScheme.FindString(source)), "rtsp")
 }
 
@@ -96,8 +92,8 @@ func listInputArguments(source string) []string {
 		return append(decoding, "-protocol_whitelist", "pipe", "-f", "mpjpeg", "-use_wallclock_as_timestamps", "1", "-i", "pipe:0")
 	case scheme == "":
 		return []string{"-protocol_whitelist", "file", "-format_whitelist", fileFormats, "-threads", strconv.Itoa(clipThreadCount), "-i", inputURL}
-	case isRTSP(source):
-		return slices.Concat([]string{"-protocol_whitelist", "tcp,tls", "-f", "rtsp", "-rtsp_transport", "tcp", "-allowed_media_types", "video"}, decoding, connection)
+	case IsRTSP(source): // UDP loses packets under load, so it serves only a camera that refuses TCP
+		return slices.Concat([]string{"-protocol_whitelist", "tcp,tls,udp,rtp", "-f", "rtsp", "-rtsp_flags", "prefer_tcp", "-allowed_media_types", "video"}, decoding, connection)
 	}
 	return append([]string{"-protocol_whitelist", "http,https,tcp,tls", "-f", "data", "-probesize", "32", "-raw_packet_size", strconv.Itoa(downloadChunkBytes)}, connection...)
 }
@@ -148,11 +144,4 @@ func checkSignal(waitErr error) error {
 		return fmt.Errorf("%w: %w", ErrDecoderKilled, waitErr)
 	}
 	return nil
-}
-
-// cleanMessage returns ffmpeg's diagnostics as one short line.
-func cleanMessage(text string) string {
-	const maxMessageBytes = 200
-	text = strings.ReplaceAll(strings.TrimSpace(messagePrefix.ReplaceAllString(text, "")), "\n", "; ")
-	return strings.ToValidUTF8(text[:min(len(text), maxMessageBytes)], "")
 }

@@ -33,6 +33,8 @@ var (
 	tuplePattern = regexp.MustCompile(`(?:GPS|RTK) ?\((-?[\d.]+), ?(-?[\d.]+), ?-?[\d.]+(M?)\)`)
 	// The subtitle track of the Phantom 4 RTK has "H 85.80m", and the gimbal's pitch, roll and yaw.
 	gimbalPattern = regexp.MustCompile(`\bH (-?[\d.]+)m.*G\.PRY \((-?[\d.]+)[^,]*, (-?[\d.]+)[^,]*, (-?[\d.]+)[^,]*\)`)
+	// The aircraft's heading is in "[drone_yaw: 1.9", or is the last value of "F.PRY (2.7°, -7.0°, 110.1°)".
+	headingPattern = regexp.MustCompile(`(?:drone_yaw ?: ?|F\.PRY \([^,]*, [^,]*, )([-+]?\d+(?:\.\d+)?)`)
 )
 
 // cue is one subtitle. Its text is parsed only if a sampled frame needs it.
@@ -88,6 +90,9 @@ type capture struct {
 	camera                        *thermal.Camera // nil without a position; it has no FocalLength
 	equivalentFocalLengthMM, zoom float64
 	cameraTime                    string
+	heading                       string // the aircraft's, in degrees, or empty
+	// isUnverified is set if nothing shows that the cue is of the frame's recording.
+	isUnverified bool
 }
 
 // findCapture interpolates between cues that last longer than maxCueAge. A cue describes its start.
@@ -160,7 +165,10 @@ func parseCapture(text string) (c capture) {
 	camera := &thermal.Camera{Position: position, HeightM: values["rel_alt"]}
 	yaw, hasYaw := values["gb_yaw"]
 	if pitch, hasPitch := values["gb_pitch"]; hasYaw && hasPitch {
-		camera.Pose = &thermal.Pose{Yaw: yaw, Pitch: pitch, Roll: values["gb_roll"]}
+		camera.Pose = thermal.NewPose(yaw, pitch, values["gb_roll"])
+	}
+	if match := headingPattern.FindStringSubmatch(text); match != nil {
+		c.heading = match[1]
 	}
 	if position.Latitude != 0 && position.Longitude != 0 && camera.Validate() == nil {
 		c.camera = camera
@@ -175,6 +183,12 @@ func (c capture) formatXMP() string {
 		properties += fmt.Sprintf(` d:GpsLatitude="%v" d:GpsLongitude="%v" d:RelativeAltitude="%v"`, camera.Latitude, camera.Longitude, camera.HeightM)
 		if pose := camera.Pose; pose != nil {
 			properties += fmt.Sprintf(` d:GimbalYawDegree="%v" d:GimbalPitchDegree="%v" d:GimbalRollDegree="%v"`, pose.Yaw, pose.Pitch, pose.Roll)
+		}
+		if c.heading != "" {
+			properties += fmt.Sprintf(` d:FlightYawDegree="%s"`, c.heading)
+		}
+		if c.isUnverified {
+			properties += ` d:` + thermal.UnverifiedSubtitlesProperty + `="1"`
 		}
 	}
 	return `<rdf:RDF xmlns:rdf="http://www.w3.org/1999/02/22-rdf-syntax-ns#"><rdf:Description xmlns:d="http://www.dji.com/drone-dji/1.0/" ` + properties + `/></rdf:RDF>`

@@ -16,16 +16,16 @@ func TestTelemetryFormats(t *testing.T) {
 	for text, expected := range map[string]capture{
 		"2024-02-27 22:30:45.395\r\n[focal_len: 58.00] [latitude: -41.5] [longitude: 17.25] [rel_alt: 40.1 abs_alt: 97.8] [drone_yaw: 5.0]\r\n" +
 			"[gb_yaw: -30.0 gb_pitch: -29.9 gb_roll: 0.0]\r\n\r\n0\r\n[dzoom_ratio: 20000, delta:0]": {
-			&thermal.Camera{Position: position, HeightM: 40.1, Pose: &thermal.Pose{Yaw: -30, Pitch: -29.9}}, 58, 2, "2024-02-27T22:30:45",
+			&thermal.Camera{Position: position, HeightM: 40.1, Pose: &thermal.Pose{Yaw: -30, Pitch: -29.9}}, 58, 2, "2024-02-27T22:30:45", "5.0", false,
 		},
-		"[focal_len : 240] [latitude : -41.5] [longtitude : 17.25] [altitude: 28.7] [Drone: Yaw:-146.0, Pitch:-0.6]": {&thermal.Camera{Position: position}, 24, 1, ""},
-		"2023.08.07 20:10:01\nGPS(-41.5,17.25,0.0M) BAROMETER:97.7M":                                                 {&thermal.Camera{Position: position}, 0, 1, "2023-08-07T20:10:01"},
-		"HOME(17.1,-41.1) GPS (17.25, -41.5, 16), D 24.2m":                                                           {&thermal.Camera{Position: position}, 0, 1, ""},
-		"HOME(17.1,-41.1) 2017.8.5 14:11:51\rGPS(17.25,-41.5,16) Hb:1.9":                                             {&thermal.Camera{Position: position}, 0, 1, "2017-08-05T14:11:51"},
+		"[focal_len : 240] [latitude : -41.5] [longtitude : 17.25] [altitude: 28.7] [Drone: Yaw:-146.0, Pitch:-0.6]": {&thermal.Camera{Position: position}, 24, 1, "", "", false},
+		"2023.08.07 20:10:01\nGPS(-41.5,17.25,0.0M) BAROMETER:97.7M":                                                 {&thermal.Camera{Position: position}, 0, 1, "2023-08-07T20:10:01", "", false},
+		"HOME(17.1,-41.1) GPS (17.25, -41.5, 16), D 24.2m":                                                           {&thermal.Camera{Position: position}, 0, 1, "", "", false},
+		"HOME(17.1,-41.1) 2017.8.5 14:11:51\rGPS(17.25,-41.5,16) Hb:1.9":                                             {&thermal.Camera{Position: position}, 0, 1, "2017-08-05T14:11:51", "", false},
 		"RTK (17.25, -41.5, 15), D 8.70m, H 55.5m, H.S 0.00m/s, F.PRY (2.0°, -7.0°, 10.1°), G.PRY (-44.0°, 1.0°, 12.0°)": {
-			&thermal.Camera{Position: position, HeightM: 55.5, Pose: &thermal.Pose{Yaw: 12, Pitch: -44, Roll: 1}}, 0, 1, "",
+			&thermal.Camera{Position: position, HeightM: 55.5, Pose: &thermal.Pose{Yaw: 12, Pitch: -44, Roll: 1}}, 0, 1, "", "10.1", false,
 		},
-		"[latitude: -41,5] [longitude: 17,25]":                      {&thermal.Camera{Position: position}, 0, 1, ""},
+		"[latitude: -41,5] [longitude: 17,25]":                      {&thermal.Camera{Position: position}, 0, 1, "", "", false},
 		"[latitude: 0.000000] [longitude: 0.000000] [rel_alt: 5.0]": {zoom: 1},
 		"[latitude: -41.5] [longi":                                  {zoom: 1},
 		"[latitude: -41.5] [longitude: 1":                           {zoom: 1},

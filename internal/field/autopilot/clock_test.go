@@ -41,7 +41,7 @@ func TestLateTelemetryGivesThePoseADelayAndThenAFault(t *testing.T) {
 			f.receiveMessages(makeCopterHeartbeat(5), &common.MessageSysStatus{BatteryRemaining: 90},
 				&common.MessageGlobalPositionInt{TimeBootMs: timeBootMS}, &common.MessageAttitude{TimeBootMs: timeBootMS})
 		}
-		require.InDelta(t, delay.Seconds(), f.GetPose().Delay.Seconds(), 0.05)
+		require.InDelta(t, (delay + maxUnmeasuredDelay).Seconds(), f.GetPose().Delay.Seconds(), 0.05)
 		require.Equal(t, delay < attitudeTimeout, f.GetPose().Attitude != nil)
 		require.Equal(t, delay < attitudeTimeout, f.GetFault() == "")
 	}
@@ -99,7 +99,7 @@ func TestRoundTripTellsASlewedClockFromAGrowingDelay(t *testing.T) {
 func TestGimbalWithASlowClockKeepsItsDirectionOrRaisesAFault(t *testing.T) {
 	for percent, hasDirection := range map[time.Duration]bool{99: true, 97: true, 90: false} {
 		f := newFixture(testOrigin)
-		f.RequestAttitude(true)
+		f.RequestPose(PoseNeeds{Attitude: true, Gimbal: true})
 		for ; f.now < 10*time.Minute; f.now += 100 * time.Millisecond {
 			uptime := time.Hour + f.now
 			timeBootMS := uint32(uptime.Milliseconds())
@@ -125,7 +125,7 @@ func TestDelayThatOnlyTheRoundTripShowsRemovesTheDirectionAndThenThePosition(t *
 // runReceiveOnlyLink runs an autopilot that answers no TIMESYNC for five minutes. Its gimbal's clock runs at gimbalRate.
 func runReceiveOnlyLink(gimbalRate float64, getDelay func(sentAt time.Duration) time.Duration) *fixture {
 	f := newFixture(testOrigin)
-	f.RequestAttitude(true)
+	f.RequestPose(PoseNeeds{Attitude: true, Gimbal: true})
 	for sentAt := time.Duration(0); sentAt < 5*time.Minute; sentAt += 100 * time.Millisecond {
 		f.now = max(f.now, sentAt+getDelay(sentAt))
 		timeBootMS := uint32((time.Hour + sentAt).Milliseconds())
@@ -152,10 +152,10 @@ func TestSlowGimbalHasItsDirectionOnlyAfterACongestion(t *testing.T) {
 	}
 }
 
-func TestKnownIssueDelayWithoutTimeSyncIsNotCovered(t *testing.T) {
-	knownissue.Expect(t, "without TIMESYNC responses, nothing shows a delay that exists from the first message on")
+func TestDelayWithoutTimeSyncIsCoveredAndMarked(t *testing.T) {
 	f := runReceiveOnlyLink(1, func(time.Duration) time.Duration { return 3 * time.Second })
 	require.True(t, f.GetPose().Gimbal == nil || f.GetPose().Delay >= 3*time.Second)
+	require.True(t, f.GetPose().IsDelayUnmeasured)
 }
 
 func TestKnownIssueSlowGimbalStaysLateAfterItsOwnDelay(t *testing.T) {

@@ -27,7 +27,7 @@ const (
 
 // usedMessages is the subset of the common dialect that is decoded.
 var usedMessages = &dialect.Dialect{Version: common.Dialect.Version, Messages: []message.Message{
-	&common.MessageHeartbeat{}, &common.MessageSysStatus{}, &common.MessageGpsRawInt{}, &common.MessageGlobalPositionInt{},
+	&common.MessageHeartbeat{}, &common.MessageSysStatus{}, &common.MessageGpsRawInt{}, &common.MessageGps2Raw{}, &common.MessageGlobalPositionInt{},
 	&common.MessageMissionCurrent{}, &common.MessageMissionCount{}, &common.MessageMissionItem{}, &common.MessageMissionItemInt{},
 	&common.MessageMissionRequestList{}, &common.MessageMissionRequestInt{}, &common.MessageMissionAck{}, &common.MessageCommandLong{},
 	&common.MessageAttitude{}, &common.MessageGimbalDeviceAttitudeStatus{}, &common.MessageCameraFovStatus{}, &common.MessageTimesync{},

@@ -149,7 +149,7 @@ func (m *mockAutopilot) startFixture(t *testing.T, autopilotKey, droneKey *frame
 	return f
 }
 
-func TestDroneIsAComponentOfItsVehicleAndOnlyRequestsMissingMessages(t *testing.T) {
+func TestDroneIsAComponentOfItsVehicleAndOnlyRequestsMissingOrSlowMessages(t *testing.T) {
 	for name, autopilot := range map[string]*mockAutopilot{
 		"ArduPlane": {heartbeat: common.MessageHeartbeat{Type: common.MAV_TYPE_FIXED_WING, Autopilot: common.MAV_AUTOPILOT_ARDUPILOTMEGA, CustomMode: 10}, returnMode: 11},
 		"PX4":       {heartbeat: common.MessageHeartbeat{Type: common.MAV_TYPE_QUADROTOR, Autopilot: common.MAV_AUTOPILOT_PX4, CustomMode: 4<<24 | 4<<16}, returnMode: 5<<24 | 4<<16},
@@ -171,7 +171,8 @@ func TestDroneIsAComponentOfItsVehicleAndOnlyRequestsMissingMessages(t *testing.
 				"*minimal.MessageHeartbeat", "*common.MessageCommandLong", "*common.MessageTimesync",
 				"*common.MessageMissionRequestList", "*common.MessageMissionRequestInt", "*common.MessageMissionAck",
 			}, slices.Collect(maps.Keys(receivedTypes)))
-			require.LessOrEqual(t, requestCounts[(&common.MessageGlobalPositionInt{}).GetID()], 1, "only while the autopilot reboots")
+			require.InDelta(t, 10, requestCounts[(&common.MessageGlobalPositionInt{}).GetID()], 5, "it stays at 1 Hz, and the requests back off")
+			require.LessOrEqual(t, requestCounts[(&common.MessageSysStatus{}).GetID()], 4, "only at the start and while the autopilot reboots")
 			require.Less(t, requestCounts[(&common.MessageGpsRawInt{}).GetID()], 15, "unanswered requests back off")
 		})
 	}

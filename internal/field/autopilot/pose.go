@@ -1,6 +1,7 @@
 package autopilot
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -15,6 +16,11 @@ const (
 	attitudeTimeout = 1500 * time.Millisecond
 	// maxGimbalDifference is the angle within which two reports may be of one gimbal, as its own and its autopilot's are.
 	maxGimbalDifference = 3 * math.Pi / 180
+	// maxUnmeasuredDelay is assumed for a link whose round trip is unknown, because timestamps show no delay that exists from the start.
+	maxUnmeasuredDelay = 3 * time.Second
+	// gimbalFailures are the flags with which a gimbal's angles mean nothing. The others report a limit of its range, or a missing manager.
+	gimbalFailures = common.GIMBAL_DEVICE_ERROR_FLAGS_ENCODER_ERROR | common.GIMBAL_DEVICE_ERROR_FLAGS_POWER_ERROR | common.GIMBAL_DEVICE_ERROR_FLAGS_MOTOR_ERROR |
+		common.GIMBAL_DEVICE_ERROR_FLAGS_SOFTWARE_ERROR | common.GIMBAL_DEVICE_ERROR_FLAGS_COMMS_ERROR | common.GIMBAL_DEVICE_ERROR_FLAGS_CALIBRATION_RUNNING
 )
 
 // Pose is what the vehicle knows about the view of its camera.
@@ -23,10 +29,20 @@ type Pose struct {
 	HeightM float64
 	// Attitude and Gimbal rotate north-east-down axes. Each is nil if it is unknown, as Gimbal is among several that disagree.
 	Attitude, Gimbal *geo.Rotation
+	// GimbalOnAirframe is Gimbal if its pitch and roll count from the airframe, and not from the horizon. It is nil without Attitude.
+	GimbalOnAirframe *geo.Rotation
+	// IsGimbalFrameKnown is set if a gimbal's own component says that they count from the horizon. ArduPilot says so of servo angles too.
+	IsGimbalFrameKnown bool
+	// GimbalByOtherHeading is Gimbal by the other one of the vehicle's and the gimbal's estimates of the heading, or nil.
+	GimbalByOtherHeading *geo.Rotation
+	// GPSAccuracyM is the receiver's own estimate of one standard deviation, or zero.
+	GPSAccuracyM float64
 	// SpeedMPS is over the ground.
 	SpeedMPS float64
 	// Delay is the longest time that one of the pose's messages may have taken to arrive.
 	Delay time.Duration
+	// IsDelayUnmeasured is set if Delay includes an assumption, because the autopilot has answered no TIMESYNC.
+	IsDelayUnmeasured bool
 	// Age is the time since the arrival of the oldest message behind Attitude and Gimbal.
 	Age time.Duration
 	// HorizontalFOVDegrees is zero unless a MAVLink camera reports it, and no other reports another.
@@ -74,10 +90,11 @@ func (v *Vehicle) handlePayloadMessage(componentID byte, received message.Messag
 		if v.isRelayMatch(gimbal.status == nil) {
 			v.pose.relayMatchTime, v.pose.hasRelayMatch = sendTime, true
 		}
-		v.recordStream(m.GetID())
+		v.recordStream(componentID, m.GetID())
 	case *common.MessageCameraFovStatus:
 		if m.Hfov > 0 && m.Hfov < 180 { // NaN means unknown
 			v.pose.cameras[deviceID{componentID, m.CameraDeviceId}] = cameraState{float64(m.Hfov), v.clock.Now()}
+			v.recordStream(componentID, m.GetID())
 		}
 	}
 }
@@ -126,15 +143,27 @@ func (v *Vehicle) estimateLinkDelay() time.Duration {
 	return (v.fixClock.getDelay() + v.getLinkDelay()) / 2
 }
 
-// RequestAttitude makes the vehicle request the messages that GetPose needs.
-func (v *Vehicle) RequestAttitude(needsGimbal bool) {
-	v.needsAttitude, v.needsGimbal = true, needsGimbal
-}
+// PoseNeeds selects parts of a Pose.
+type PoseNeeds struct{ Attitude, Gimbal, FieldOfView bool }
+
+// RequestPose makes the vehicle request the messages that GetPose needs for these parts.
+func (v *Vehicle) RequestPose(needs PoseNeeds) { v.needs = needs }
 
 // GetPose returns the present pose. It belongs to the position of GetFix.
 func (v *Vehicle) GetPose() Pose {
+	pose := v.getMeasuredPose()
+	if pose.IsDelayUnmeasured = v.timeSync.latest.requestTime == 0; pose.IsDelayUnmeasured {
+		pose.Delay += maxUnmeasuredDelay
+	}
+	if pose.Gimbal != nil && pose.Attitude != nil {
+		pose.GimbalOnAirframe = new(pose.Attitude.Compose(geo.NewRotation(-float64(v.pose.attitude.Yaw), 0, 0)).Compose(*pose.Gimbal))
+	}
+	return pose
+}
+
+func (v *Vehicle) getMeasuredPose() Pose {
 	state, now := &v.pose, v.clock.Now()
-	pose := Pose{HeightM: state.heightM, SpeedMPS: v.fix.Velocity.Length(), HorizontalFOVDegrees: state.getFOVDegrees(now)}
+	pose := Pose{HeightM: state.heightM, SpeedMPS: v.fix.Velocity.Length(), HorizontalFOVDegrees: state.getFOVDegrees(now), GPSAccuracyM: v.getGPSAccuracy()}
 	linkDelay := v.estimateLinkDelay()
 	pose.Delay = v.getLinkDelay()
 	if !v.fixClock.isOffsetKnown() {
@@ -145,7 +174,7 @@ func (v *Vehicle) GetPose() Pose {
 		pose.Delay, pose.Age = max(pose.Delay, state.attitudeClock.getDelay()), now-state.attitudeClock.receiveTime
 	}
 	// Nothing in MAVLink says which gimbal carries the thermal camera, and a silent one may.
-	for _, gimbal := range state.gimbals {
+	for id, gimbal := range state.gimbals {
 		isStale := gimbal.clock.getMaxAge(now, linkDelay) >= attitudeTimeout
 		if isStale && state.isRedundant(gimbal) {
 			continue
@@ -156,6 +185,10 @@ func (v *Vehicle) GetPose() Pose {
 			break
 		}
 		pose.Gimbal, pose.Delay, pose.Age = rotation, max(pose.Delay, gimbal.clock.getDelay()), max(pose.Age, now-gimbal.clock.receiveTime)
+		pose.IsGimbalFrameKnown = pose.IsGimbalFrameKnown || id[0] != v.componentID && isStabilized(gimbal.status.Flags)
+		if pose.Attitude != nil {
+			pose.GimbalByOtherHeading = cmp.Or(state.applyOtherHeading(gimbal.status, *rotation), pose.GimbalByOtherHeading)
+		}
 	}
 	return pose
 }
@@ -177,12 +210,31 @@ func (s *poseState) getFOVDegrees(now time.Duration) (fovDegrees float64) {
 func (s *poseState) getGimbalRotation(status *common.MessageGimbalDeviceAttitudeStatus, hasAttitude bool) *geo.Rotation {
 	rotation := geo.Rotation{W: float64(status.Q[0]), X: float64(status.Q[1]), Y: float64(status.Q[2]), Z: float64(status.Q[3])}
 	switch {
+	case status.FailureFlags&gimbalFailures != 0:
 	case isInEarthFrame(status.Flags):
 		return validateRotation(rotation)
 	case hasAttitude:
 		return validateRotation(geo.NewRotation(float64(s.attitude.Yaw), 0, 0).Compose(rotation))
 	}
 	return nil
+}
+
+// applyOtherHeading returns rotation by the heading that getGimbalRotation has not used, or nil if status has none. A sender that
+// omits delta_yaw leaves it zero.
+func (s *poseState) applyOtherHeading(status *common.MessageGimbalDeviceAttitudeStatus, rotation geo.Rotation) *geo.Rotation {
+	if status.DeltaYaw == 0 || status.Flags&(common.GIMBAL_DEVICE_FLAGS_YAW_IN_VEHICLE_FRAME|common.GIMBAL_DEVICE_FLAGS_YAW_IN_EARTH_FRAME) == 0 {
+		return nil
+	}
+	difference := float64(status.DeltaYaw - s.attitude.Yaw)
+	if isInEarthFrame(status.Flags) {
+		difference = -difference
+	}
+	return validateRotation(geo.NewRotation(difference, 0, 0).Compose(rotation))
+}
+
+func isStabilized(flags common.GIMBAL_DEVICE_FLAGS) bool {
+	const locks = common.GIMBAL_DEVICE_FLAGS_ROLL_LOCK | common.GIMBAL_DEVICE_FLAGS_PITCH_LOCK
+	return flags&(locks|common.GIMBAL_DEVICE_FLAGS_RETRACT) == locks
 }
 
 // isInEarthFrame reports whether a gimbal's yaw counts from north, and not from the vehicle's heading.

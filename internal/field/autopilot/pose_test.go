@@ -30,6 +30,6 @@ func TestGimbalYawFollowsTheHeadingUnlessItIsInTheEarthFrame(t *testing.T) {
 		yaw, pitch, roll := vehicle.GetPose().Gimbal.GetAngles()
 		require.InDeltaSlice(t, []float64{expectedYaw, -0.5, 0}, []float64{yaw, pitch, roll}, 1e-6)
 		clock.now += attitudeTimeout
-		require.Equal(t, Pose{}, vehicle.GetPose())
+		require.Equal(t, Pose{}, vehicle.getMeasuredPose())
 	}
 }

@@ -87,9 +87,9 @@ func (v *Vehicle) GetFault() string {
 	case max(v.estimateLinkDelay(), v.pose.attitudeClock.getDelay()) >= attitudeTimeout:
 		return fmt.Sprintf("by their time_boot_ms or by TIMESYNC, the autopilot's messages arrive at least %v late, so images get no exact position: raise the link's rate, or lower that of its messages; "+
 			"if the autopilot does not answer TIMESYNC and this computer's clock was adjusted, restart this service", attitudeTimeout)
-	case v.needsGimbal && v.pose.hasLateGimbal() && v.GetPose().Gimbal == nil:
+	case v.needs.Gimbal && v.pose.hasLateGimbal() && v.GetPose().Gimbal == nil:
 		return fmt.Sprintf("by their time_boot_ms, a gimbal's messages arrive at least %v late, so images get no ground position: check its link, or restart this service", attitudeTimeout)
-	case v.needsGimbal && len(v.pose.gimbals) > 1 && v.GetPose().Gimbal == nil:
+	case v.needs.Gimbal && len(v.pose.gimbals) > 1 && v.GetPose().Gimbal == nil:
 		return "several gimbals report different directions, or one has stopped reporting, so an image without angles of its own gets no ground position"
 	}
 	return ""

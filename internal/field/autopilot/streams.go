@@ -7,18 +7,22 @@ import (
 	"github.com/bluenviron/gomavlib/v3/pkg/message"
 )
 
-// A missing message is requested with MAV_CMD_SET_MESSAGE_INTERVAL, which ArduPilot and PX4 apply to one
+// A missing or slow message is requested with MAV_CMD_SET_MESSAGE_INTERVAL, which ArduPilot and PX4 apply to one
 // port until their next boot. ArduPlane would save a REQUEST_DATA_STREAM in its parameters, and PX4 ignores it.
 const (
 	heartbeatInterval = time.Second
-	// streamTimeout is the silence after which a message is requested, so one that already arrives keeps its rate.
+	// streamTimeout is the silence after which a message is requested.
 	streamTimeout = 2500 * time.Millisecond
+	// A message is slow after minSlowCount consecutive intervals of slowFactor times the requested one. A faster one keeps its rate.
+	minSlowCount, slowFactor = 3, 3
 	// maxRequestDoublings bounds the backoff for a message that the autopilot does not send.
 	maxRequestDoublings = 4
 	streamFaultTimeout  = 15 * time.Second
 	batteryStream       = 0
 	attitudeStream      = 4
 	gimbalStream        = 5
+	fovStream           = 6
+	secondGPSStream     = 7
 )
 
 var streamIntervals = [...]struct {
@@ -29,22 +33,68 @@ var streamIntervals = [...]struct {
 	{&common.MessageGlobalPositionInt{}, 250 * time.Millisecond},
 	{&common.MessageGpsRawInt{}, time.Second},
 	{&common.MessageMissionCurrent{}, time.Second},
-	attitudeStream: {&common.MessageAttitude{}, 100 * time.Millisecond},
-	gimbalStream:   {&common.MessageGimbalDeviceAttitudeStatus{}, 100 * time.Millisecond},
+	attitudeStream:  {&common.MessageAttitude{}, 100 * time.Millisecond},
+	gimbalStream:    {&common.MessageGimbalDeviceAttitudeStatus{}, 100 * time.Millisecond},
+	fovStream:       {&common.MessageCameraFovStatus{}, time.Second},
+	secondGPSStream: {&common.MessageGps2Raw{}, time.Second},
 }
 
 // stream is the state of one entry of streamIntervals.
 type stream struct {
 	receiveTime, nextRequestTime time.Duration
-	requestCount                 int // since receiveTime
+	requestCount                 int // since the latest timely message
+	slowCount                    int
+	senderID                     byte
 }
 
-func (v *Vehicle) recordStream(messageID uint32) {
+func (v *Vehicle) recordStream(componentID byte, messageID uint32) {
 	for index, expected := range streamIntervals {
-		if expected.message.GetID() == messageID {
-			v.streams[index] = stream{receiveTime: v.clock.Now()}
+		s, now := &v.streams[index], v.clock.Now()
+		switch {
+		case expected.message.GetID() != messageID || now == s.receiveTime:
+		case now-s.receiveTime < slowFactor*expected.interval || index == fovStream:
+			*s = stream{receiveTime: now}
+		default:
+			s.receiveTime, s.slowCount, s.senderID = now, s.slowCount+1, componentID
 		}
 	}
+}
+
+func (v *Vehicle) needsStream(index int) bool {
+	switch index {
+	case attitudeStream:
+		return v.needs.Attitude
+	case gimbalStream:
+		return v.needs.Gimbal
+	case fovStream:
+		return v.needs.FieldOfView
+	case secondGPSStream:
+		return v.lacksFirstFix()
+	}
+	return true
+}
+
+// takeStreamRequest returns the request for an entry of streamIntervals if one is due, or else nil.
+func (v *Vehicle) takeStreamRequest(index int) *common.MessageCommandLong {
+	s, expected, now, timeout := &v.streams[index], streamIntervals[index], v.clock.Now(), streamTimeout
+	request := &common.MessageCommandLong{
+		TargetSystem: v.systemID, TargetComponent: v.componentID, Command: common.MAV_CMD_SET_MESSAGE_INTERVAL,
+		Param1: float32(expected.message.GetID()), Param2: float32(expected.interval.Microseconds()),
+	}
+	if index == fovStream { // a camera, which is any component, sends it only once for each request
+		request.TargetComponent, request.Command, request.Param2, timeout = byte(common.MAV_COMP_ID_ALL), common.MAV_CMD_REQUEST_MESSAGE, 0, expected.interval
+	}
+	switch {
+	case !v.needsStream(index) || now < s.nextRequestTime:
+		return nil
+	case now-s.receiveTime >= timeout:
+	case s.slowCount >= minSlowCount:
+		request.TargetComponent = s.senderID
+	default:
+		return nil
+	}
+	s.nextRequestTime, s.requestCount = now+timeout<<min(s.requestCount, maxRequestDoublings), s.requestCount+1
+	return request
 }
 
 // takeHeartbeat returns this computer's heartbeat if it is due.
@@ -69,16 +119,9 @@ func (v *Vehicle) TakeMessages() (due []message.Message) {
 	if due = v.takeHeartbeat(); due != nil {
 		due = append(due, v.timeSync.createRequest(now))
 	}
-	for index, expected := range streamIntervals {
-		if index == attitudeStream && !v.needsAttitude || index == gimbalStream && !v.needsGimbal {
-			continue
-		}
-		if s := &v.streams[index]; now-s.receiveTime >= streamTimeout && now >= s.nextRequestTime {
-			s.nextRequestTime, s.requestCount = now+streamTimeout<<min(s.requestCount, maxRequestDoublings), s.requestCount+1
-			due = append(due, &common.MessageCommandLong{
-				TargetSystem: v.systemID, TargetComponent: v.componentID, Command: common.MAV_CMD_SET_MESSAGE_INTERVAL,
-				Param1: float32(expected.message.GetID()), Param2: float32(expected.interval.Microseconds()),
-			})
+	for index := range streamIntervals {
+		if request := v.takeStreamRequest(index); request != nil {
+			due = append(due, request)
 		}
 	}
 	request := v.takeMissionRequest()

@@ -49,7 +49,7 @@ func makeGimbalStatus(deviceID uint8, pitch float64) *common.MessageGimbalDevice
 
 func TestGimbalsThatDisagreeGiveNoDirection(t *testing.T) {
 	f := newFixture(testOrigin)
-	f.RequestAttitude(true)
+	f.RequestPose(PoseNeeds{Attitude: true, Gimbal: true})
 	f.hearVehicles(10*time.Second, 1)
 	f.receiveMessages(makeGimbalStatus(1, -1))
 	f.HandleMessage(1, 154, makeGimbalStatus(0, -1.01))
@@ -63,7 +63,7 @@ func TestGimbalsThatDisagreeGiveNoDirection(t *testing.T) {
 func TestGimbalAttitudeIsRequestedUnlessTheCameraIsFixed(t *testing.T) {
 	for _, needsGimbal := range []bool{false, true} {
 		f := newFixture(testOrigin)
-		f.RequestAttitude(needsGimbal)
+		f.RequestPose(PoseNeeds{Attitude: true, Gimbal: needsGimbal})
 		f.receiveMessages(makeCopterHeartbeat(5))
 		f.now += confirmationTime
 		f.receiveMessages(makeCopterHeartbeat(5))
@@ -177,7 +177,7 @@ func TestSilentGimbalSourceIsIgnoredOnlyIfItWasARelayOfTheOther(t *testing.T) {
 		"a parallel second gimbal":         {171, 154, -1, false},
 	} {
 		f := newFixture(testOrigin)
-		f.RequestAttitude(true)
+		f.RequestPose(PoseNeeds{Attitude: true, Gimbal: true})
 		f.hearVehicles(10*time.Second, 1)
 		f.HandleMessage(1, c.silentID, makeGimbalStatus(0, c.silentPitch))
 		f.HandleMessage(1, c.activeID, makeGimbalStatus(0, -1))

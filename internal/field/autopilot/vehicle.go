@@ -49,8 +49,8 @@ type Vehicle struct {
 	establishedID byte
 	isRival       [256]bool // by system ID
 	// connectionProblem says why no heartbeat may be arriving.
-	connectionProblem          string
-	needsAttitude, needsGimbal bool
+	connectionProblem string
+	needs             PoseNeeds
 
 	telemetry
 }
@@ -71,7 +71,7 @@ type telemetry struct {
 	fix         geo.Fix
 	fixTime     time.Duration
 	fixClock    senderClock
-	hasNoGPSFix bool
+	receivers   [2]receiver
 	cruiseSpeed float64
 
 	batteryPercent int // -1 if unknown
@@ -101,14 +101,16 @@ func (v *Vehicle) HandleMessage(systemID, componentID byte, received message.Mes
 	if componentID != v.componentID {
 		return false
 	}
-	v.recordStream(received.GetID())
+	v.recordStream(componentID, received.GetID())
 	switch m := received.(type) {
 	case *common.MessageHeartbeat:
 		v.heartbeatTime, v.mode = v.clock.Now(), decodeFlightMode(m)
 		isArmed := m.BaseMode&common.MAV_MODE_FLAG_SAFETY_ARMED != 0
 		v.isArmed, v.hasLanded = isArmed, !isArmed && (v.isArmed || v.hasLanded)
 	case *common.MessageGpsRawInt:
-		v.hasNoGPSFix = m.FixType < common.GPS_FIX_TYPE_2D_FIX
+		v.receivers[0] = newReceiver(v.clock.Now(), m.FixType, m.HAcc)
+	case *common.MessageGps2Raw:
+		v.receivers[1] = newReceiver(v.clock.Now(), m.FixType, m.HAcc)
 	case *common.MessageGlobalPositionInt:
 		v.handlePosition(m)
 	case *common.MessageAttitude:
@@ -183,7 +185,7 @@ func (v *Vehicle) GetBatteryPercent() int {
 // GetFix implements geo.Navigator. It extrapolates the latest report to the present.
 func (v *Vehicle) GetFix() geo.Fix {
 	age := v.clock.Now() - v.fixTime
-	if !v.fix.Valid || v.hasNoGPSFix || v.fixClock.getMaxAge(v.clock.Now(), v.getLinkDelay()) >= staleTimeout {
+	if !v.fix.Valid || v.lacksFirstFix() && !v.hasSecondFix() || v.fixClock.getMaxAge(v.clock.Now(), v.getLinkDelay()) >= staleTimeout {
 		return geo.Fix{}
 	}
 	return geo.Fix{Valid: true, Position: v.fix.Position.Add(v.fix.Velocity.Scale(age.Seconds())), Velocity: v.fix.Velocity}

@@ -59,7 +59,7 @@ func TestDirectorySubmitsEachCompleteFileOnceAndTheNewestFirst(t *testing.T) {
 
 func TestImageGetsThePoseOfItsExposure(t *testing.T) {
 	origin, start := geo.Origin{Latitude: 10, Longitude: 20}, time.Unix(1000, 0)
-	history := &PoseHistory{Mount: Mount{HorizontalFOVDegrees: 40, PitchDegrees: new(-90.0)}}
+	history := &PoseHistory{Mount: Mount{HorizontalFOVDegrees: 40, PitchDegrees: new(-90.0), DelayMS: new(0)}}
 	rolledRight := autopilot.Pose{HeightM: 100, Attitude: new(geo.NewRotation(0, 0, math.Pi/4))}
 	for index := range 100 { // north at 20 m/s
 		latitude, longitude := origin.Unproject(geo.Point{Y: 2 * float64(index)})

@@ -4,11 +4,9 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -46,8 +44,6 @@ type clipState struct {
 	Gaps []video.Gap `json:"gaps,omitempty"`
 	// SidecarDigest identifies the telemetry file of the submitted frames. It is empty if one of them had none, and nil if that is unknown.
 	SidecarDigest *string `json:"sidecar_digest,omitempty"`
-	// Sidecar is that of the latest frame that had one.
-	Sidecar video.SidecarIdentity `json:"sidecar,omitzero"`
 }
 
 // lacksSidecar reports whether file has a telemetry file that a submitted frame did not have.
@@ -68,34 +64,15 @@ func (d *Directory) saveClipState(name string, state clipState) {
 	d.Clips.SaveState(name, encoded)
 }
 
-// computeFileDigest reads the whole file.
-func computeFileDigest(ctx context.Context, path string) (string, error) {
-	const chunkBytes = 16 << 20
-	source, err := os.Open(path)
-	if err != nil {
-		return "", err
-	}
-	defer func() { _ = source.Close() }() // it was only read
-	digest := sha256.New()
-	for err == nil {
-		_, err = io.CopyN(digest, source, chunkBytes)
-		err = cmp.Or(ctx.Err(), err)
-	}
-	if !errors.Is(err, io.EOF) {
-		return "", err
-	}
-	return hex.EncodeToString(digest.Sum(nil)), nil
-}
-
 // submitClip submits the selected frames of a complete video. It sets file.fault if a part cannot be read.
 func (d *Directory) submitClip(ctx context.Context, file *watchedFile) error {
 	name := service.ShortenName(filepath.Base(file.path))
 	fileStateName := fmt.Sprintf("%s%.16x", clipStatePrefix, sha256.Sum256(fmt.Appendln(nil, name, file.sizeBytes, file.modifiedAt.UnixNano())))
-	file.sidecarDigest = file.sidecar.computeDigest(ctx)
 	state, err := d.loadClipState(ctx, fileStateName)
 	if err := cmp.Or(err, video.CheckPrograms()); err != nil {
 		return err
 	}
+	sidecarErr := file.identifySidecar(ctx)
 	if !state.IsDone || state.lacksSidecar(file) {
 		if d.isOriginalWaiting(file) {
 			file.retryAt = time.Now()
@@ -121,8 +98,8 @@ func (d *Directory) submitClip(ctx context.Context, file *watchedFile) error {
 	if state.Fault != "" {
 		file.fault = fmt.Errorf("%s: %s", file.path, state.Fault)
 	}
-	if file.hasForeignSidecar {
-		file.fault = errors.Join(file.fault, fmt.Errorf("%s: %w", file.path, video.ErrForeignSidecar))
+	if errors.Is(sidecarErr, video.ErrForeignSidecar) {
+		file.fault = errors.Join(file.fault, fmt.Errorf("%s: %w", file.path, sidecarErr))
 	}
 	return nil
 }
@@ -133,16 +110,18 @@ type sidecarVersion struct {
 	sizeBytes, modifiedAtNS int64
 }
 
-// computeDigest returns "" for a missing or empty file. A read error counts as a change, so that the video's reader tries again.
-func (s sidecarVersion) computeDigest(ctx context.Context) string {
-	if s.sizeBytes == 0 {
-		return ""
+// identifySidecar sets f.sidecarDigest, which is "" without a usable file. A read error counts as a change, so that the video's reader tries again.
+func (f *watchedFile) identifySidecar(ctx context.Context) error {
+	content, err := video.Sidecar{}.ReadUsable(ctx, f.path)
+	switch {
+	case content != nil:
+		f.sidecarDigest = fmt.Sprintf("%x", sha256.Sum256(content))
+	case err == nil || errors.Is(err, video.ErrForeignSidecar):
+		f.sidecarDigest = ""
+	default:
+		f.sidecarDigest = "unreadable"
 	}
-	digest, err := computeFileDigest(ctx, s.path)
-	if err != nil {
-		return "unreadable"
-	}
-	return digest
+	return err
 }
 
 func getSidecarVersion(clipPath string) sidecarVersion {
@@ -167,7 +146,7 @@ func (d *Directory) isOriginalWaiting(file *watchedFile) bool {
 // submitFrames returns an error if the file or the store cannot be read, or a frame cannot be submitted. It returns a
 // state without IsDone if another attempt may decode more of the video.
 func (d *Directory) submitFrames(ctx context.Context, file *watchedFile, name string) (clipState, error) {
-	digest, err := computeFileDigest(ctx, file.path)
+	digest, err := batch.ComputeFileDigest(ctx, file.path)
 	if err != nil {
 		return clipState{}, err
 	}
@@ -176,21 +155,9 @@ func (d *Directory) submitFrames(ctx context.Context, file *watchedFile, name st
 	if state.IsDone && !state.lacksSidecar(file) || err != nil {
 		return state, err
 	}
-	sidecar, err := video.IdentifySidecar(ctx, file.path, "")
-	if err != nil {
-		return state, err
+	if state.lacksSidecar(file) {
+		state = clipState{}
 	}
-	file.hasForeignSidecar = sidecar.IsStale || state.lacksSidecar(file) && state.Sidecar.Excludes(sidecar, file.modifiedAt)
-	switch {
-	case file.hasForeignSidecar:
-		if state.IsDone {
-			return state, nil
-		}
-	case state.lacksSidecar(file):
-		state = clipState{Sidecar: sidecar}
-	default:
-		state.Sidecar = cmp.Or(state.Sidecar, sidecar)
-	}
-	reading := clipReading{directory: d, file: file, name: name, stateName: stateName, state: state}
+	reading := clipReading{directory: d, file: file, name: name, digest: digest, stateName: stateName, state: state}
 	return reading.submitMissingFrames(ctx)
 }

@@ -15,10 +15,10 @@ import (
 
 // clipReading is one attempt to submit the frames of a video that its clipState lacks.
 type clipReading struct {
-	directory       *Directory
-	file            *watchedFile
-	name, stateName string
-	state           clipState
+	directory               *Directory
+	file                    *watchedFile
+	name, digest, stateName string
+	state                   clipState
 
 	mutex sync.Mutex
 	gaps  []video.Gap // of the latest decoding, so far
@@ -56,9 +56,6 @@ func (r *clipReading) submitMissingFrames(ctx context.Context) (clipState, error
 		if frameErr = r.submitFrame(ctx, frame); frameErr == nil {
 			r.state.NextOffset, r.state.Gaps = max(r.state.NextOffset, frame.Offset+1), r.listRemainingGaps(earlier, earlier.Gaps)
 			r.state.SidecarDigest = new(r.file.sidecarDigest)
-			if r.file.hasForeignSidecar {
-				r.state.SidecarDigest = new("")
-			}
 			r.directory.saveClipState(r.stateName, r.state)
 		}
 	})
@@ -76,8 +73,7 @@ func (r *clipReading) decodeFrames(ctx context.Context, visit func(video.Frame))
 	hasFrame := false
 	r.gaps = nil
 	reader := video.Reader{
-		Source:         r.file.path,
-		IgnoresSidecar: r.file.hasForeignSidecar,
+		Source: r.file.path,
 		OnFrame: func(frame video.Frame) {
 			hasFrame = true
 			visit(frame)
@@ -108,7 +104,7 @@ func (r *clipReading) listRemainingGaps(earlier clipState, kept []video.Gap) []v
 }
 
 func (r *clipReading) submitFrame(ctx context.Context, frame video.Frame) error {
-	image := Image{Name: frame.FormatName(r.name), File: frame.JPEG, Batch: r.name + " " + r.file.modifiedAt.UTC().Format(time.DateTime), IsTimeEstimated: true}
+	image := Image{Name: frame.FormatName(r.name), Source: frame.FormatSource(r.digest), File: frame.JPEG, Batch: r.name + " " + r.file.modifiedAt.UTC().Format(time.DateTime), IsTimeEstimated: true}
 	if frame.ClipDuration > 0 {
 		image.WrittenAt = r.file.modifiedAt.Add(frame.Offset - frame.ClipDuration)
 	}

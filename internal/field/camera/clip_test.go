@@ -13,7 +13,6 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/compute/video"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata/samplevideo"
 )
 
@@ -115,7 +114,7 @@ func TestSidecarThatReplacesAnotherIsReadOnlyIfItDiffers(t *testing.T) {
 		c.requests = nil
 		c.writeFile("a.SRT", content, flightStart.Add(time.Duration(index)*time.Minute))
 		require.NoError(t, c.finishAttempts())
-		require.Equal(t, index < 3, len(c.requests) > 0, index)
+		require.Equal(t, index%2 == 0, len(c.requests) > 0, index)
 		require.Equal(t, index == 2, bytes.Contains(c.joinInputs(), []byte("Latitude")), index)
 	}
 }
@@ -126,7 +125,7 @@ func TestSidecarOfTheNextRecordingDoesNotPlaceAScannedVideo(t *testing.T) {
 	c.writeFile("a.SRT", samplevideo.FormatTelemetry(), flightStart)
 	require.NoError(t, c.finishAttempts())
 	c.requests = nil
-	for _, sizeBytes := range []int{10, len(telemetry) / 2, len(telemetry)} {
+	for _, sizeBytes := range []int{len(telemetry) / 2, len(telemetry)} {
 		c.writeFile("a.SRT", telemetry[:sizeBytes], flightStart.Add(time.Minute))
 		for range 2 {
 			fault := c.finishAttempts()
@@ -135,7 +134,7 @@ func TestSidecarOfTheNextRecordingDoesNotPlaceAScannedVideo(t *testing.T) {
 			c.restartDirectory()
 		}
 	}
-	c.writeFile("a.mp4", samplevideo.EncodeFlight(t, "person.jpg", "-sn", "-movflags", "faststart"), flightStart.Add(time.Minute))
+	c.writeFile("a.mp4", samplevideo.EncodeFlight(t, "person.jpg", "-sn", "-metadata", nextDayCreationTime), flightStart.Add(time.Minute))
 	require.NoError(t, c.finishAttempts())
 	require.True(t, c.hasNextDayFrame())
 }
@@ -164,56 +163,30 @@ func TestRestOfAVideoIsScannedWithoutTheSidecarOfTheNextRecording(t *testing.T) 
 	require.True(t, bytes.Contains(c.joinInputs(), []byte("Latitude")))
 }
 
-// scanWithStaleSidecar scans a video of the next day beside the sidecar file of the previous one, which was copied shortly before it.
-func scanWithStaleSidecar(t *testing.T) *testCamera {
-	c := newVideoCamera(t)
-	c.writeFile("a.SRT", samplevideo.FormatTelemetry(), flightStart.Add(-2*time.Minute))
-	c.writeFile("a.mp4", samplevideo.EncodeFlight(t, "person.jpg", "-sn"), flightStart)
-	require.NoError(t, c.finishAttempts())
-	return c
-}
+const nextDayCreationTime = "creation_time=2024-05-07T00:00:00Z"
 
-func TestOwnSidecarReplacesThatOfThePreviousRecording(t *testing.T) {
-	c := scanWithStaleSidecar(t)
-	c.writeFile("a.SRT", samplevideo.FormatNextDayTelemetry(), flightStart.Add(time.Minute))
-	require.NoError(t, c.finishAttempts())
-	require.True(t, c.hasNextDayFrame())
-}
+func TestStaleSidecarDoesNotPlaceANewVideo(t *testing.T) {
+	for _, creationTime := range []string{"creation_time=", nextDayCreationTime} {
+		c := newVideoCamera(t)
+		c.writeFile("a.SRT", samplevideo.FormatTelemetry(), flightStart.Add(-2*time.Minute))
+		c.writeFile("a.mp4", samplevideo.EncodeFlight(t, "person.jpg", "-sn", "-metadata", creationTime), flightStart)
+		require.ErrorIs(t, c.finishAttempts(), video.ErrForeignSidecar)
+		require.False(t, bytes.Contains(c.joinInputs(), []byte("Latitude")))
+		require.True(t, c.hasPersonFrame())
+		firstSource := c.requests[0].Source
 
-func TestOwnSidecarReplacesAnIgnoredOneOfThePreviousDay(t *testing.T) {
-	c := newVideoCamera(t)
-	c.writeFile("a.SRT", samplevideo.FormatTelemetry(), flightStart.Add(-24*time.Hour))
-	c.writeFile("a.mp4", samplevideo.EncodeFlight(t, "person.jpg", "-sn"), flightStart)
-	require.ErrorIs(t, c.finishAttempts(), video.ErrForeignSidecar)
-	c.writeFile("a.SRT", samplevideo.FormatNextDayTelemetry(), flightStart.Add(time.Minute))
-	require.NoError(t, c.finishAttempts())
-	require.True(t, c.hasNextDayFrame())
-}
+		c.requests = nil
+		c.restartDirectory()
+		require.ErrorIs(t, c.finishAttempts(), video.ErrForeignSidecar)
+		require.Empty(t, c.requests)
 
-func TestStaleSidecarDoesNotPlaceANewVideoUntilBothFilesAreTouched(t *testing.T) {
-	c := newVideoCamera(t)
-	c.writeFile("a.SRT", samplevideo.FormatTelemetry(), flightStart.Add(-24*time.Hour))
-	c.writeFile("a.mp4", samplevideo.EncodeFlight(t, "person.jpg", "-sn"), flightStart)
-	fault := c.finishAttempts()
-	require.False(t, bytes.Contains(c.joinInputs(), []byte("Latitude")))
-	require.ErrorIs(t, fault, video.ErrForeignSidecar)
-	require.True(t, c.hasPersonFrame())
-
-	c.requests = nil
-	c.restartDirectory()
-	require.ErrorIs(t, c.finishAttempts(), video.ErrForeignSidecar)
-	require.Zero(t, len(c.requests))
-
-	for _, name := range []string{"a.mp4", "a.SRT"} {
-		require.NoError(t, os.Chtimes(filepath.Join(c.path, name), time.Time{}, flightStart.Add(2*time.Minute)))
+		c.writeFile("a.SRT", samplevideo.FormatNextDayTelemetry(), flightStart.Add(time.Minute))
+		require.Equal(t, creationTime == nextDayCreationTime, c.finishAttempts() == nil)
+		require.Equal(t, creationTime == nextDayCreationTime, c.hasNextDayFrame())
+		if creationTime == nextDayCreationTime {
+			require.Equal(t, firstSource, c.requests[0].Source, "a frame keeps its identity")
+		}
 	}
-	require.NoError(t, c.finishAttempts())
-	require.True(t, bytes.Contains(c.joinInputs(), []byte("Latitude")))
-}
-
-func TestKnownIssueStaleSidecarPlacesANewVideo(t *testing.T) {
-	knownissue.Expect(t, "an .SRT file that was modified at about the same time as a video counts as its own")
-	require.False(t, bytes.Contains(scanWithStaleSidecar(t).joinInputs(), []byte("Latitude")))
 }
 
 // truncateTelemetry returns the cues in the first third of subtitles.
@@ -222,23 +195,12 @@ func truncateTelemetry(subtitles []byte) []byte {
 }
 
 // scanWithSidecar scans a video and subtitles, both modified at flightStart.
-func scanWithSidecar(t *testing.T, subtitles []byte, outputArguments ...string) *testCamera {
+func scanWithSidecar(t *testing.T, subtitles []byte) *testCamera {
 	c := newVideoCamera(t)
 	c.writeFile("a.SRT", subtitles, flightStart)
-	c.writeFile("a.mp4", samplevideo.EncodeFlight(t, "person.jpg", append(outputArguments, "-sn")...), flightStart)
+	c.writeFile("a.mp4", samplevideo.EncodeFlight(t, "person.jpg", "-sn"), flightStart)
 	require.NoError(t, c.finishAttempts())
 	return c
-}
-
-func TestShortSidecarReplacesAStaleOneOnceBothFilesAreTouched(t *testing.T) {
-	c := scanWithStaleSidecar(t)
-	c.writeFile("a.SRT", truncateTelemetry(samplevideo.FormatNextDayTelemetry()), flightStart.Add(time.Minute))
-	require.ErrorIs(t, c.finishAttempts(), video.ErrForeignSidecar)
-	for _, name := range []string{"a.mp4", "a.SRT"} {
-		require.NoError(t, os.Chtimes(filepath.Join(c.path, name), time.Time{}, flightStart.Add(2*time.Minute)))
-	}
-	require.NoError(t, c.finishAttempts())
-	require.True(t, c.hasNextDayFrame())
 }
 
 func TestSidecarOfTheNextRecordingDoesNotReplaceAShortOne(t *testing.T) {
@@ -248,27 +210,8 @@ func TestSidecarOfTheNextRecordingDoesNotReplaceAShortOne(t *testing.T) {
 	require.False(t, c.hasNextDayFrame())
 }
 
-func TestSidecarThatIsTooLongOrEndsInItsFirstCueExcludesNoOther(t *testing.T) {
-	telemetry := samplevideo.FormatTelemetry()
-	for _, subtitles := range [][]byte{telemetry[:bytes.Index(telemetry, []byte("</font>"))], append(samplevideo.FormatTelemetry(), "999\n00:10:00,000 --> 00:10:01,000\ntext\n\n"...)} {
-		c := scanWithSidecar(t, subtitles)
-		c.writeFile("a.SRT", samplevideo.FormatNextDayTelemetry(), flightStart.Add(time.Minute))
-		require.NoError(t, c.finishAttempts())
-		require.True(t, c.hasNextDayFrame())
-	}
-}
-
-func TestKnownIssueCopyOfAVideoTakesTheIgnoredSidecar(t *testing.T) {
-	knownissue.Expect(t, "if a video has no creation time, a copy without modification times looks like the touch that enforces an .SRT file")
-	requireCopyIgnoresNextSidecar(t)
-}
-
-func TestCopyOfAVideoKeepsTheSidecarThatMatchesItsCreationTime(t *testing.T) {
-	requireCopyIgnoresNextSidecar(t, "-metadata", "creation_time=2024-05-05T18:30:01Z")
-}
-
-func requireCopyIgnoresNextSidecar(t *testing.T, outputArguments ...string) {
-	c := scanWithSidecar(t, samplevideo.FormatTelemetry(), outputArguments...)
+func TestCopyOfAVideoDoesNotTakeTheIgnoredSidecar(t *testing.T) {
+	c := scanWithSidecar(t, samplevideo.FormatTelemetry())
 	c.writeFile("a.SRT", samplevideo.FormatNextDayTelemetry(), flightStart.Add(time.Minute))
 	require.ErrorIs(t, c.finishAttempts(), video.ErrForeignSidecar)
 	clip, err := os.ReadFile(filepath.Join(c.path, "a.mp4"))

@@ -1,6 +1,7 @@
 package camera
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,7 +9,6 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/compute/video"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata"
 )
 
@@ -22,11 +22,22 @@ func TestLongDelayOfAStreamIsAFaultWhileItLasts(t *testing.T) {
 	require.NoError(t, fault)
 }
 
-func TestKnownIssueUndeclaredCameraDelayIsNotCovered(t *testing.T) {
-	knownissue.Expect(t, "nothing in a frame shows a constant delay within the camera, so only delay_ms can state it")
+func TestUndeclaredCameraDelayIsCoveredAndMarked(t *testing.T) {
 	c, exposedAt := newTestCamera(t), flightStart.Add(4*time.Second)
+	c.submitter.Poses.Mount.DelayMS = nil
 	c.recordFlight()
 	require.NoError(t, c.submitter.SubmitImage(t.Context(), Image{File: sampledata.PersonImage, WrittenAt: exposedAt.Add(3 * time.Second)}))
 	position := c.scanRequest(0).Detections[0].Position
 	require.LessOrEqual(t, testOrigin.Project(position.Latitude, position.Longitude).Distance(geo.Point{X: 60}), position.UncertaintyM)
+	require.Contains(t, c.scanRequest(0).Warnings, "unverified position: "+reasonUndeclaredDelay)
+}
+
+func TestOnlyAStreamWithoutTimestampsIsMarked(t *testing.T) {
+	for url, isMarked := range map[string]bool{"http://camera/thermal": true, "rtsp://camera/thermal": false} {
+		c := newTestCamera(t)
+		c.recordFlight()
+		stream := Stream{URL: url, Submit: c.submitter.SubmitImage, Poses: c.submitter.Poses, SetFault: func(error) {}}
+		stream.submitFrame(t.Context(), video.Frame{JPEG: sampledata.PersonImage, ReceivedAt: flightStart.Add(4 * time.Second)})
+		require.Equal(t, isMarked, slices.Contains(c.scanRequest(0).Warnings, "unverified position: "+reasonUntimedStream), url)
+	}
 }

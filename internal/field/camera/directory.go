@@ -75,8 +75,6 @@ type watchedFile struct {
 	// sidecarDigest is that of a video's latest attempt. attemptCount counts its attempts without a readError.
 	sidecarDigest string
 	attemptCount  int
-	// hasForeignSidecar is set if the latest attempt ignored the telemetry file as that of another recording.
-	hasForeignSidecar bool
 }
 
 func (f *watchedFile) isTIFF() bool {

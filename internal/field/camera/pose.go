@@ -1,9 +1,6 @@
 package camera
 
 import (
-	"cmp"
-	"fmt"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -24,57 +21,15 @@ const (
 	timingError = 500 * time.Millisecond
 	// maxUnconfirmedAge is the age up to which a direction counts although no report follows it.
 	maxUnconfirmedAge = 2 * SampleInterval
+	// maxUndeclaredDelay is assumed for a camera whose Mount.DelayMS is not set. Nothing in a frame shows a constant delay.
+	maxUndeclaredDelay = 3 * time.Second
+	// minNotableErrorM is the error from which an assumed delay makes a position unverified. It does not matter to a camera that stands still.
+	minNotableErrorM = 5
 
-	radiansPerDegree = math.Pi / 180
+	reasonUndeclaredDelay = "the camera's delay is unknown, and up to 3 s are assumed; set camera_mount.delay_ms"
+	reasonUnmeasuredDelay = "the delay of the autopilot's messages is unknown, and up to 3 s are assumed; let it answer TIMESYNC"
+	reasonUntimedStream   = "an MJPEG stream has no timestamps, so its lag is only estimated; prefer RTSP"
 )
-
-// Mount describes what neither the camera's files nor its MAVLink messages say.
-type Mount struct {
-	HorizontalFOVDegrees float64 `yaml:"horizontal_fov_degrees"`
-	// The angles of a camera without a gimbal are relative to the airframe. A pitch of -90 looks straight down.
-	PitchDegrees *float64 `yaml:"pitch_degrees"`
-	YawDegrees   float64  `yaml:"yaw_degrees"`
-	// DelayMS is the time from an exposure to its file or frame.
-	DelayMS int `yaml:"delay_ms"`
-}
-
-// Validate reports an out-of-range value.
-func (m Mount) Validate() error {
-	switch {
-	case !(m.HorizontalFOVDegrees >= 0 && m.HorizontalFOVDegrees <= 170):
-		return fmt.Errorf("camera_mount.horizontal_fov_degrees is %v, expected more than 0 and at most 170", m.HorizontalFOVDegrees)
-	case m.PitchDegrees != nil && !(*m.PitchDegrees >= -90 && *m.PitchDegrees <= 0):
-		return fmt.Errorf("camera_mount.pitch_degrees is %v, expected -90 (straight down) to 0 (forward)", *m.PitchDegrees)
-	case !(math.Abs(m.YawDegrees) <= 360):
-		return fmt.Errorf("camera_mount.yaw_degrees is %v, expected -360 to 360", m.YawDegrees)
-	case m.DelayMS < 0 || m.DelayMS > 60_000:
-		return fmt.Errorf("camera_mount.delay_ms is %d, expected 0 to 60000", m.DelayMS)
-	}
-	return nil
-}
-
-// IsFixed reports whether the camera is fixed to the airframe. Any gimbal then carries another camera.
-func (m Mount) IsFixed() bool { return m.PitchDegrees != nil }
-
-func (m Mount) getCaptureTime(deliveredAt time.Time) time.Time {
-	return deliveredAt.Add(-time.Duration(m.DelayMS) * time.Millisecond)
-}
-
-// computePose returns the camera's angles, or nil if they would be a guess.
-func (m Mount) computePose(vehicle autopilot.Pose) *thermal.Pose {
-	var rotation *geo.Rotation
-	switch {
-	case !m.IsFixed():
-		rotation = vehicle.Gimbal
-	case vehicle.Attitude != nil:
-		rotation = new(vehicle.Attitude.Compose(geo.NewRotation(m.YawDegrees*radiansPerDegree, *m.PitchDegrees*radiansPerDegree, 0)))
-	}
-	if rotation == nil {
-		return nil
-	}
-	yaw, pitch, roll := rotation.GetAngles()
-	return &thermal.Pose{Yaw: yaw / radiansPerDegree, Pitch: pitch / radiansPerDegree, Roll: roll / radiansPerDegree}
-}
 
 // PoseHistory remembers where the camera was and where it looked. It is safe for concurrent use.
 type PoseHistory struct {
@@ -91,17 +46,15 @@ type poseSample struct {
 	time     time.Time
 	camera   thermal.Camera
 	speedMPS float64
-	// delay and age are those of autopilot.Pose.
-	delay, age time.Duration
+	// The remaining fields are those of autopilot.Pose.
+	delay, age        time.Duration
+	isDelayUnmeasured bool
 }
 
 // AddSample records the present position and pose of the vehicle.
 func (h *PoseHistory) AddSample(now time.Time, position thermal.Position, vehicle autopilot.Pose) {
 	// Files have the time of day, so the samples must follow its jumps.
-	sample := poseSample{now.Round(0), thermal.Camera{Position: position, HeightM: vehicle.HeightM, Pose: h.Mount.computePose(vehicle)}, vehicle.SpeedMPS, vehicle.Delay, vehicle.Age}
-	if fovDegrees := cmp.Or(h.Mount.HorizontalFOVDegrees, vehicle.HorizontalFOVDegrees); fovDegrees > 0 {
-		sample.camera.FocalLength = thermal.ComputeFocalLength(fovDegrees)
-	}
+	sample := poseSample{now.Round(0), h.Mount.computeCamera(position, vehicle), vehicle.SpeedMPS, vehicle.Delay, vehicle.Age, vehicle.IsDelayUnmeasured}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	end := h.findIndex(sample.time)
@@ -176,6 +129,9 @@ func (h *PoseHistory) findIndex(at time.Time) int {
 func (h *PoseHistory) FindCamera(capturedAt time.Time, maxEarlier, maxLater time.Duration) *thermal.Camera {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	if h.Mount.DelayMS == nil {
+		maxEarlier += maxUndeclaredDelay
+	}
 	index, earliest, latest := h.findNearestIndex(capturedAt), capturedAt.Add(-maxEarlier-timingError), capturedAt.Add(maxLater)
 	if index < 0 || h.samples[index].time.Sub(capturedAt).Abs() > maxSampleGap {
 		return nil
@@ -186,7 +142,7 @@ func (h *PoseHistory) FindCamera(capturedAt time.Time, maxEarlier, maxLater time
 		return &thermal.Camera{Position: nearest.camera.Position}
 	}
 	earliest, latest = earliest.Add(-nearest.delay), latest.Add(max(nearest.delay, h.samples[reportIndex].time.Sub(latest)))
-	camera, speedMPS := nearest.camera, 0.0
+	camera, maxShiftM, speedMPS := nearest.camera, 0.0, 0.0
 	for _, other := range h.samples[h.findNearestIndex(earliest) : h.findNearestIndex(latest)+1] {
 		if other.time.After(latest.Add(maxSampleGap)) {
 			break
@@ -195,10 +151,17 @@ func (h *PoseHistory) FindCamera(capturedAt time.Time, maxEarlier, maxLater time
 		if !isBounded {
 			return &thermal.Camera{Position: camera.Position}
 		}
-		camera.PositionErrorM, speedMPS = max(camera.PositionErrorM, shiftM), max(speedMPS, other.speedMPS)
+		maxShiftM, speedMPS = max(maxShiftM, shiftM), max(speedMPS, other.speedMPS)
 	}
 	// The samples have gaps after a pause of this process.
-	camera.PositionErrorM = max(camera.PositionErrorM, speedMPS*max(nearest.time.Sub(earliest), latest.Sub(nearest.time)).Seconds())
+	maxShiftM = max(maxShiftM, speedMPS*max(nearest.time.Sub(earliest), latest.Sub(nearest.time)).Seconds())
+	camera.PositionErrorM += maxShiftM
+	if maxShiftM >= minNotableErrorM && h.Mount.DelayMS == nil {
+		camera.AddReason(reasonUndeclaredDelay)
+	}
+	if maxShiftM >= minNotableErrorM && nearest.isDelayUnmeasured {
+		camera.AddReason(reasonUnmeasuredDelay)
+	}
 	return &camera
 }
 

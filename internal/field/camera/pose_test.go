@@ -17,7 +17,7 @@ import (
 )
 
 func TestUncertaintyCoversTheDelayOfTelemetry(t *testing.T) {
-	var history PoseHistory
+	history := PoseHistory{Mount: Mount{DelayMS: new(0)}}
 	now := time.Unix(1000, 0)
 	history.AddSample(now, thermal.Position{Latitude: 47, Longitude: 8}, autopilot.Pose{SpeedMPS: 10, Delay: time.Second})
 	require.InDelta(t, 15, history.FindCamera(now, 0, 0).PositionErrorM, 0.01)
@@ -85,6 +85,11 @@ func locateWithSlowGimbal(t *testing.T, exposureTime, lastReportTime time.Durati
 		for ; clock.Now() < 8*time.Second; time.Sleep(SampleInterval) {
 			vehicle.HandleMessage(1, 1, &common.MessageHeartbeat{Type: common.MAV_TYPE_QUADROTOR, Autopilot: common.MAV_AUTOPILOT_PX4})
 			vehicle.HandleMessage(1, 1, &common.MessageGlobalPositionInt{RelativeAlt: 60_000})
+			for _, sent := range vehicle.TakeMessages() {
+				if request, isRequest := sent.(*common.MessageTimesync); isRequest {
+					vehicle.HandleMessage(1, 1, &common.MessageTimesync{Tc1: math.MaxInt64, Ts1: request.Ts1})
+				}
+			}
 			if now := clock.Now(); now%time.Second == 0 && now <= lastReportTime {
 				r := geo.NewRotation(getYaw(now), -45*radiansPerDegree, 0)
 				vehicle.HandleMessage(1, 1, &common.MessageGimbalDeviceAttitudeStatus{

@@ -53,7 +53,7 @@ type testCamera struct {
 
 func newTestCamera(t *testing.T) *testCamera {
 	c := &testCamera{T: t, path: t.TempDir(), states: map[string][]byte{}, errsByKey: map[string]error{}}
-	c.submitter = &Submitter{Requester: c, Pages: c, Poses: &PoseHistory{Mount: Mount{HorizontalFOVDegrees: 45, PitchDegrees: new(-90.0)}}}
+	c.submitter = &Submitter{Requester: c, Pages: c, Poses: &PoseHistory{Mount: Mount{HorizontalFOVDegrees: 45, PitchDegrees: new(-90.0), DelayMS: new(0)}}}
 	c.restartDirectory()
 	return c
 }
@@ -356,7 +356,7 @@ func TestFileAndAutopilotEachSupplyAPartOfThePose(t *testing.T) {
 
 func TestFixedCameraIgnoresAGimbal(t *testing.T) {
 	vehicle := autopilot.Pose{Attitude: new(geo.NewRotation(0, 0, 0)), Gimbal: new(geo.NewRotation(1, -0.4, 0))}
-	require.InDelta(t, -80, Mount{PitchDegrees: new(-80.0)}.computePose(vehicle).Pitch, 1e-6)
+	require.InDelta(t, -80, Mount{PitchDegrees: new(-80.0)}.computeCamera(thermal.Position{}, vehicle).Pose.Pitch, 1e-6)
 }
 
 func TestLostFramesRemainAFaultAfterTheNextFrame(t *testing.T) {

@@ -36,7 +36,9 @@ type Digest = [sha256.Size]byte
 // Image is one file, segment or frame of the camera.
 type Image struct {
 	Name string
-	File []byte
+	// Source is that of service.Labels.
+	Source string
+	File   []byte
 	// Digest, if it is zero, is that of File.
 	Digest Digest
 	// WrittenAt is when the camera delivered it, or zero if that is unknown.
@@ -51,6 +53,8 @@ type Image struct {
 	Batch string
 	// IsTimeEstimated is set if the error of WrittenAt has no bound, so that the camera's direction at that time says nothing.
 	IsTimeEstimated bool
+	// IsLagEstimated is set if MaxEarlier rests on no timestamp.
+	IsLagEstimated bool
 }
 
 // Requester is the part of service.User that a Submitter uses.
@@ -110,7 +114,7 @@ func (s *Submitter) SubmitImage(ctx context.Context, image Image) error {
 	options.SkippedFrames = skippedFrames
 	request := service.JobRequest{
 		Request: job.Request{Kind: executor.KindPerson, Input: image.File, AllowLate: true, IdempotencyKey: formatKey(image.Digest)},
-		Labels:  service.Labels{Name: strings.ToValidUTF8(image.Name[max(0, len(image.Name)-service.MaxNameBytes):], ""), Batch: image.Batch, ShouldReport: true},
+		Labels:  service.Labels{Name: strings.ToValidUTF8(image.Name[max(0, len(image.Name)-service.MaxNameBytes):], ""), Batch: image.Batch, Source: image.Source, ShouldReport: true},
 		Prepare: func(ctx context.Context, kind string, file []byte) (executor.Prepared, error) {
 			return executor.Prepare(ctx, kind, file, options)
 		},
@@ -147,6 +151,8 @@ func (s *Submitter) describeCapture(image Image) executor.PrepareOptions {
 		options.Camera, options.PositionWarning = &thermal.Camera{Position: options.Camera.Position}, repeatedTimeWarning
 	case options.Camera.Validate() != nil: // such as a fisheye lens, which must not fail the scan
 		options.Camera = &thermal.Camera{Position: options.Camera.Position}
+	case image.IsLagEstimated:
+		options.Camera.AddReason(reasonUntimedStream)
 	}
 	return options
 }

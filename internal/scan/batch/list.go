@@ -1,4 +1,4 @@
-// Package batch lists the images of a memory card and writes one row per image, for the commands scan and submit.
+// Package batch lists the files of a memory card, has the swarm scan them, and writes one row per file.
 package batch
 
 import (

@@ -39,7 +39,9 @@ type record struct {
 	client.Video
 	// RequestDigest identifies the files and the options, for a request that repeats an idempotency key.
 	RequestDigest string `json:"request_digest"`
-	ShouldReport  bool   `json:"report"`
+	// ClipDigest is empty in the records of earlier releases.
+	ClipDigest   string `json:"clip_sha256,omitempty"`
+	ShouldReport bool   `json:"report"`
 	// FinishSequence exceeds that of each video that finished earlier. It is zero in the records of earlier releases.
 	FinishSequence uint64 `json:"finish_sequence,omitempty"`
 }

@@ -24,7 +24,7 @@ var errDiskRead = errors.New("the handheld's disk cannot read the video; upload 
 func (l *Library) scanWithRetries(ctx context.Context, id string, scanFrame video.FrameScanner) (best *video.Report, bestErr error) {
 	var previous *video.Report
 	for attempt := 1; ; attempt++ {
-		report, err := video.Scan(ctx, l.getPath(id, clipName), parallelJobCount, scanFrame)
+		report, _, err := video.ScanSightings(ctx, l.getPath(id, clipName), parallelJobCount, scanFrame, nil, video.Sidecar{IsChosen: true})
 		if err == nil {
 			return report, nil
 		}

@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"time"
 
@@ -33,8 +32,9 @@ func (l *Library) scanVideo(ctx context.Context, scanning *entry, submitted clie
 	scanFrame := func(ctx context.Context, frame video.Frame) (executor.Result, error) {
 		l.mutex.Lock()
 		scanning.DurationS = video.ConvertToSeconds(frame.ClipDuration)
+		request := newFrameRequest(submitted, scanning.ClipDigest, frame)
 		l.mutex.Unlock()
-		final, err := l.runJob(ctx, scanning, newFrameRequest(submitted, frame))
+		final, err := l.runJob(ctx, scanning, request)
 		if err != nil {
 			return executor.Result{}, err
 		}
@@ -46,10 +46,6 @@ func (l *Library) scanVideo(ctx context.Context, scanning *entry, submitted clie
 			return executor.Result{}, fmt.Errorf("job %s: %s %s", final.State, final.Reason, final.Detail)
 		}
 		return executor.ParseResult(final.Kind, final.Output)
-	}
-	// The files' modification times are those of the upload, and must not make the telemetry look stale.
-	for _, name := range []string{clipName, telemetryName} {
-		_ = os.Chtimes(l.getPath(submitted.ID, name), time.Time{}, time.Now()) // the telemetry is optional, and the scan warns if it is ignored
 	}
 	var report *video.Report
 	err := l.decoders.Acquire(ctx, 1)
@@ -66,14 +62,14 @@ func (l *Library) scanVideo(ctx context.Context, scanning *entry, submitted clie
 	return l.finishVideo(scanning, applyOutcome(submitted, report, jobIDs, err), !errors.Is(err, errDiskRead))
 }
 
-func newFrameRequest(submitted client.Video, frame video.Frame) service.JobRequest {
+func newFrameRequest(submitted client.Video, clipDigest string, frame video.Frame) service.JobRequest {
 	return service.JobRequest{
 		Request: job.Request{
 			Kind: submitted.Kind, Input: frame.JPEG, AllowLate: true, Urgent: submitted.Urgent,
 			// A request that is repeated after its record was deleted finds the same jobs. Another ffmpeg may decode a frame differently.
 			IdempotencyKey: fmt.Sprintf("video/%s/%s/%t/%09d/%.8x", submitted.ID, submitted.Kind, submitted.Urgent, frame.Offset.Milliseconds(), sha256.Sum256(frame.JPEG)),
 		},
-		Labels: service.Labels{Name: frame.FormatName(service.ShortenName(submitted.Name))},
+		Labels: service.Labels{Name: frame.FormatName(service.ShortenName(submitted.Name)), Source: frame.FormatSource(clipDigest)},
 	}
 }
 

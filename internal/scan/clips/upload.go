@@ -122,7 +122,7 @@ func (u *Upload) Submit(user service.User, request Request) (id string, err erro
 		return "", fmt.Errorf("%w: %d videos are unfinished", job.ErrTooManyJobs, maxScanningCount)
 	}
 	name := cmp.Or(request.Name, "video")
-	added := record{RequestDigest: requestDigest, ShouldReport: request.ShouldReport, Video: client.Video{
+	added := record{RequestDigest: requestDigest, ClipDigest: fmt.Sprintf("%x", u.digests[clipName]), ShouldReport: request.ShouldReport, Video: client.Video{
 		ID: id, State: client.VideoScanning, Kind: request.Kind, Name: name, Batch: cmp.Or(request.Batch, service.FormatBatchLabel(name, "")),
 		SubmittedBy: user.Phone, SubmittedAt: time.Now().UTC(), Urgent: request.IsUrgent,
 	}}

@@ -30,6 +30,8 @@ type Options struct {
 	// Annotate writes each image with its boxes to OutputDirectory.
 	Annotate        bool
 	OutputDirectory string
+	// TrustsSidecar sets video.Sidecar.IsChosen.
+	TrustsSidecar bool
 }
 
 // outcome is the scan of one file.

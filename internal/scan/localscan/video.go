@@ -18,7 +18,7 @@ import (
 func (o *outcome) scanVideo(ctx context.Context, options Options, printOutcome func(outcome) error) error {
 	var mutex sync.Mutex
 	var outputErr error
-	report, err := video.Scan(ctx, o.source, runtime.GOMAXPROCS(0), func(ctx context.Context, frame video.Frame) (executor.Result, error) {
+	report, _, err := video.ScanSightings(ctx, o.source, runtime.GOMAXPROCS(0), func(ctx context.Context, frame video.Frame) (executor.Result, error) {
 		result, err := options.Detector.Scan(ctx, frame.JPEG, 1)
 		if err != nil || len(result.Detections) == 0 {
 			return result, err
@@ -40,7 +40,7 @@ func (o *outcome) scanVideo(ctx context.Context, options Options, printOutcome f
 			outputErr = cmp.Or(outputErr, printOutcome(sighting))
 		}
 		return result, nil
-	})
+	}, nil, video.Sidecar{IsChosen: options.TrustsSidecar})
 	if report != nil {
 		o.Result, o.coverage = &report.Result, &report.Coverage
 	}

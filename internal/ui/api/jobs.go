@@ -30,7 +30,8 @@ func (s *Server) submitJob(e *exchange) error {
 			IdempotencyKey: e.parseIdempotencyKey(),
 		},
 		Labels: service.Labels{
-			Name: e.parseString("name"), Batch: e.parseString("batch"), RetryOf: e.parseString("retry_of"), ShouldReport: e.parseBool("report", true),
+			Name: e.parseString("name"), Batch: e.parseString("batch"), Source: e.parseString("source"),
+			RetryOf: e.parseString("retry_of"), ShouldReport: e.parseBool("report", true),
 		},
 	}
 	awaitJob, wait := e.parseJobWait()
@@ -124,6 +125,7 @@ func listJobs(e *exchange) error {
 	limit := e.parseLimit()
 	query := client.JobQuery{
 		Before: e.parseString("before"), Batch: e.parseString("batch"), OmitsSuperseded: !e.parseBool("superseded", true),
+		Source: e.parseString("source"), IdempotencyKey: e.parseString("idempotency_key"),
 		States:   parseNames(e, "state", client.JobPending, client.JobAccepted, client.JobSucceeded, client.JobFailed, client.JobRefused, client.JobUnknown),
 		Findings: parseNames(e, "finding", client.FindingPeople, client.FindingNobody, client.FindingHotSpots, client.FindingNoHotSpots, client.FindingNotScanned),
 	}
@@ -233,7 +235,7 @@ func convertJob(source service.Job) client.Job {
 		SizeBytes: source.SizeBytes, DeadlineMS: source.Deadline.Milliseconds(), AllowLate: source.AllowLate, Urgent: source.Urgent,
 		SubmittedAt: source.SubmittedAt.UTC(), Late: source.Late, Drones: convertDronePair(source.Drones),
 		Attempts: source.Attempts, FencedResults: source.FencedResults, ReportMessageID: source.ReportMessageID,
-		Batch: source.Batch, SubmittedBy: source.Phone, InputSHA256: hex.EncodeToString(source.InputSHA256), RetryOf: source.RetryOf, RetriedAs: source.RetriedAs,
+		Batch: source.Batch, Source: source.Source, SubmittedBy: source.Phone, InputSHA256: hex.EncodeToString(source.InputSHA256), RetryOf: source.RetryOf, RetriedAs: source.RetriedAs,
 		Finding: source.GetFinding(), Report: source.Report, IsReportWithdrawn: source.IsReportWithdrawn, IsRecovering: source.IsRecovering, IsOverdue: source.IsOverdue,
 		Reason: string(source.Reason), Detail: source.Detail, RetryAfterMS: source.RetryAfter.Milliseconds(),
 		Timing: client.Timing{

@@ -147,6 +147,7 @@ paths:
         - {name: kind, in: query, schema: {type: string, maxLength: 64, default: person}, description: "person, hotspot, or a kind that the operator configured."}
         - {name: name, in: query, schema: {type: string, maxLength: 255}, description: "The image's name, for listings and its survivor report. A named job gets its preview at once."}
         - {$ref: "#/components/parameters/batch"}
+        - {name: source, in: query, schema: {type: string, maxLength: 255}, description: "Identifies the content in place of the input's digest. Reports with one source are one sighting. That of a video's frame starts with the video's SHA-256."}
         - name: retry_of
           in: query
           schema: {type: string}
@@ -170,6 +171,8 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/limit"}
         - {$ref: "#/components/parameters/batch"}
+        - {name: source, in: query, schema: {type: string}, description: Selects the jobs whose source starts with it.}
+        - {name: idempotency_key, in: query, schema: {type: string}, description: Selects the job that was submitted with this key.}
         - {name: before, in: query, schema: {type: string}, description: Start after this job.}
         - {name: state, in: query, schema: {type: string}, description: "States to list, separated by commas."}
         - {name: finding, in: query, schema: {type: string}, description: "Findings to list, separated by commas."}
@@ -656,7 +659,7 @@ components:
   parameters:
     handheld: {name: handheld, in: path, required: true, schema: {type: string}, description: 'A callsign, an ID such as h3, or "default" for the first handheld of the process.'}
     id: {name: id, in: path, required: true, schema: {type: string}}
-    batch: {name: batch, in: query, schema: {type: string, maxLength: 255}, description: A label that groups jobs.}
+    batch: {name: batch, in: query, schema: {type: string, maxLength: 255}, description: "A label that groups jobs. A job is also in the batch of each later request that repeats its idempotency key, but shows only its first label."}
     wait: {name: wait, in: query, schema: {type: string}, description: "How long to wait for the awaited state, such as 30s; at most 5m. Then the current state is returned."}
     until: {name: until, in: query, schema: {type: string, enum: [stored, delivered], default: delivered}}
     jobUntil: {name: until, in: query, schema: {type: string, enum: [outcome, report], default: outcome}, description: "With report, the wait also lasts while the job's survivor report is preparing or queued."}
@@ -818,6 +821,7 @@ components:
         batch: {type: string}
         submitted_by: {type: string, description: The callsign of the phone that submitted it.}
         input_sha256: {type: string}
+        source: {type: string}
         retry_of: {type: string}
         retried_as: {type: string, description: The job that supersedes this one.}
         size_bytes: {type: integer}

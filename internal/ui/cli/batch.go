@@ -7,6 +7,7 @@ import (
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/mission/incident"
+	"github.com/vuhara/swarmnet/internal/scan/batch"
 )
 
 // batchSummary counts the results of one command.
@@ -14,28 +15,18 @@ type batchSummary struct {
 	fileCount, succeededCount, positiveCount, unscannedCount, skippedCount, openCount, refusedCount, failedCount int
 	firstErr                                                                                                     error
 	lastReported                                                                                                 *client.Job // the latest job that has a survivor report
-	isReportedBatch                                                                                              map[string]bool
+	reportedBatch                                                                                                string      // the label of its request
 }
 
-// addReport takes nil for a result without a survivor report.
-func (s *batchSummary) addReport(reported *client.Job) {
-	if reported == nil || reported.Report == nil {
-		return
-	}
-	s.lastReported = reported
-	if s.isReportedBatch == nil {
-		s.isReportedBatch = map[string]bool{}
-	}
-	s.isReportedBatch[reported.Batch] = true
-}
-
-func (s *batchSummary) addJob(result submitResult) {
+func (s *batchSummary) addJob(result batch.Result) {
 	s.fileCount++
-	s.addReport(cmp.Or(result.lastReported, result.Job))
+	if reported := cmp.Or(result.FrameJob, result.Job); reported != nil && reported.Report != nil {
+		s.lastReported, s.reportedBatch = reported, result.BatchLabel
+	}
 	switch {
-	case result.err != nil:
+	case result.Err != nil:
 		if s.firstErr == nil {
-			s.firstErr = fmt.Errorf("%s: %w", escapeText(result.File), result.err)
+			s.firstErr = fmt.Errorf("%s: %w", escapeText(result.File), result.Err)
 		}
 	case result.Video != nil:
 		s.succeededCount++

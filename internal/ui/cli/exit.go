@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/scan/batch"
 )
 
 // The exit codes besides 0.
@@ -21,36 +22,28 @@ const (
 
 var (
 	errUsage   = errors.New("invalid usage")
-	errInput   = errors.New("invalid input")
-	errRefused = errors.New("refused")
+	errInput   = batch.ErrInput
+	errRefused = batch.ErrRefused
 	errTimeout = errors.New("timeout")
-	errFailed  = errors.New("failed")
+	errFailed  = batch.ErrFailed
 )
 
 // GetExitCode returns the exit code for a command's non-nil error.
 func GetExitCode(err error) int {
 	if problem, ok := errors.AsType[*client.Problem](err); ok {
-		if problem.Code == "handheld_revoked" || problem.Code == "recipient_revoked" {
+		isFull := problem.Status == http.StatusTooManyRequests || problem.Status == http.StatusInsufficientStorage
+		if isFull || problem.Code == "handheld_revoked" || problem.Code == "recipient_revoked" {
 			return ExitRefused
-		}
-		switch problem.Status {
-		case http.StatusBadRequest, http.StatusNotFound, http.StatusRequestEntityTooLarge, http.StatusUnprocessableEntity,
-			http.StatusConflict, http.StatusUnsupportedMediaType:
-			return ExitUsage
-		case http.StatusTooManyRequests, http.StatusInsufficientStorage:
-			return ExitRefused
-		case http.StatusUnauthorized, http.StatusForbidden, http.StatusServiceUnavailable:
-			return ExitUnreachable
 		}
 	}
 	switch {
-	case errors.Is(err, errUsage), errors.Is(err, errInput):
+	case errors.Is(err, errUsage), batch.IsInvalid(err):
 		return ExitUsage
 	case errors.Is(err, errRefused):
 		return ExitRefused
 	case errors.Is(err, errFailed):
 		return ExitFailed
-	case errors.Is(err, client.ErrUnreachable):
+	case batch.IsUnreachable(err):
 		return ExitUnreachable
 	case errors.Is(err, errTimeout):
 		return ExitTimeout

@@ -1,20 +1,16 @@
 package cli
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"slices"
 	"sync"
 
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"github.com/vuhara/swarmnet/client"
-	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/scan/batch"
 )
 
@@ -48,7 +44,8 @@ func newProgressBar(writer io.Writer, total int) *progressbar.ProgressBar {
 		progressbar.OptionShowCount(), progressbar.OptionSetRenderBlankState(true), progressbar.OptionClearOnFinish())
 }
 
-func (o *batchOutput) writeResult(result submitResult) error {
+// WriteResult implements watch.Output.
+func (o *batchOutput) WriteResult(result batch.Result) error {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.summary.addJob(result)
@@ -57,32 +54,11 @@ func (o *batchOutput) writeResult(result submitResult) error {
 	if o.table == nil {
 		return printResult(o.options, o.command.OutOrStdout(), result, formatSubmitResult)
 	}
-	return o.table.WriteRow(newRow(result))
+	return o.table.WriteRow(result.GetRow())
 }
 
-func newRow(result submitResult) batch.Row {
-	row := batch.Row{File: result.File, Error: result.Error}
-	if result.Video != nil {
-		row.Result = &result.Video.Result
-	}
-	if result.Job == nil {
-		return row
-	}
-	row.JobID, row.JobState = result.ID, string(result.State)
-	switch scan, err := executor.ParseResult(result.Kind, result.Result); {
-	case err == nil:
-		row.Result = &scan
-	case result.State != client.JobSucceeded:
-		row.Error = cmp.Or(row.Error, result.Explanation)
-	}
-	if result.State == client.JobSucceeded && !slices.Contains(executor.GetBuiltInKinds(), result.Kind) {
-		row.Output = append(append([]byte{}, result.Result...), result.Output...)
-	}
-	return row
-}
-
-// restoreRow repeats a row of an earlier run in a table, so that the table is whole after a restart.
-func (o *batchOutput) restoreRow(row batch.Row) error {
+// RestoreRow repeats a row of an earlier run in a table, so that the table is whole after a restart.
+func (o *batchOutput) RestoreRow(row batch.Row) error {
 	if o.table == nil {
 		return nil
 	}
@@ -95,10 +71,10 @@ func (o *batchOutput) printNotice(text string) {
 	o.command.PrintErrln(escapeText(text))
 }
 
-// writeSkipped lists an entry of a directory that is not submitted. One that cannot be read is an error.
-func (o *batchOutput) writeSkipped(row batch.Row) error {
+// WriteSkipped lists an entry of a directory that is not submitted. One that cannot be read is an error.
+func (o *batchOutput) WriteSkipped(row batch.Row) error {
 	if row.Error != "" {
-		return o.writeResult(submitResult{File: row.File, Error: row.Error, err: fmt.Errorf("%w: %s", errInput, row.Error)})
+		return o.WriteResult(batch.Result{File: row.File, Error: row.Error, Err: fmt.Errorf("%w: %s", errInput, row.Error)})
 	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()

@@ -5,22 +5,21 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
+	"maps"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/live/inprocess"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata/samplevideo"
-	"github.com/vuhara/swarmnet/internal/ui/cli"
 )
 
 func submitWithKey(t *testing.T, paths ...string) {
@@ -43,44 +42,6 @@ func requireJobCounts(t *testing.T, swarm *inprocess.Swarm, expectedJobCount, ex
 		isLabel[job.Batch] = true
 	}
 	require.Equal(t, [2]int{expectedJobCount, expectedBatchCount}, [2]int{len(jobs), len(isLabel)}, "jobs and batches")
-}
-
-func TestResumedSubmitContinuesItsBatchAfterFilesAreAdded(t *testing.T) {
-	swarm, _ := startSwarm(t)
-	card := writeCard(t, 2)
-	submitWithKey(t, card)
-	for index, name := range []string{"1.jpg", "0.jpg", "z.jpg"} {
-		writeImageVariant(t, filepath.Join(card, name), byte(index))
-		submitWithKey(t, card)
-		requireJobCounts(t, swarm, 3+index, 1)
-	}
-}
-
-func TestInterruptedSubmitContinuesItsBatchAfterAnotherCardAndWithoutItsScannedFiles(t *testing.T) {
-	swarm, _ := startSwarm(t)
-	var isInterrupted atomic.Bool
-	startProxy(t, swarm, func(writer http.ResponseWriter, request *http.Request, proxy http.Handler) {
-		if name := request.URL.Query().Get("name"); isInterrupted.Load() && name != "" && name != "a.jpg" {
-			http.Error(writer, `{"code": "injected"}`, http.StatusBadRequest)
-			return
-		}
-		proxy.ServeHTTP(writer, request)
-	})
-	card := t.TempDir()
-	replaceCard(t, card, "a.jpg", "b.jpg", "c.jpg")
-	isInterrupted.Store(true)
-	runCommand(t, cli.ExitUsage, "submit", "--allow-late", "--no-wait", "--idempotency-key=flight", card)
-	isInterrupted.Store(false)
-	replaceCard(t, card, "a.jpg", "d.jpg")
-	submitWithKey(t, card)
-	replaceCard(t, card, "b.jpg", "c.jpg")
-	submitWithKey(t, card)
-	labels := map[string]string{}
-	for _, job := range listJobs(t, swarm) {
-		labels[job.Name] = job.Batch
-	}
-	requireJobCounts(t, swarm, 4, 2)
-	require.Equal(t, []string{labels["a.jpg"], labels["a.jpg"]}, []string{labels["b.jpg"], labels["c.jpg"]})
 }
 
 // replaceCard leaves only images of a person with the given names in the directory card.
@@ -108,53 +69,39 @@ func submitCard(t *testing.T, card string) (string, error) {
 	return errorOutput.String(), err
 }
 
-func TestSubmitSaysThatABatchHasFilesOfAnotherCommand(t *testing.T) {
-	startSwarm(t)
-	card := t.TempDir()
-	for _, step := range []struct {
-		names                []string
-		ownCount, otherCount int
-	}{
-		{[]string{"a.jpg", "b.jpg", "c.jpg"}, 1, 0},
-		{[]string{"a.jpg", "d.jpg"}, 1, 1},
-		{[]string{"a.jpg", "b.jpg"}, 0, 1},
-		{[]string{"a.jpg"}, 0, 1},
-		{[]string{"a.jpg", "b.jpg", "c.jpg"}, 1, 0},
-	} {
-		replaceCard(t, card, step.names...)
-		text := submitAndReadErrors(t, card)
-		require.Equal(t, []int{step.ownCount, step.otherCount}, []int{strings.Count(text, "form the batch"), strings.Count(text, "other files")}, text)
-	}
-}
-
-func TestSubmitWithoutBatchManifestsScansItsFilesAndJoinsNoCards(t *testing.T) {
-	swarm, _ := startSwarm(t)
-	t.Setenv(client.ProfileVariable, filepath.Join(os.DevNull, "profile.json"))
-	card := t.TempDir()
-	for _, name := range []string{"b.jpg", "c.jpg", "b.jpg"} {
-		replaceCard(t, card, "a.jpg", name)
-		require.Contains(t, submitAndReadErrors(t, card), "warning: the file list of batch")
-	}
-	requireJobCounts(t, swarm, 3, 2)
-}
-
-func TestResumedSubmitContinuesItsBatchAfterAFileIsCompleted(t *testing.T) {
-	for _, sizeBytes := range []int{0, 100, len(sampledata.PersonImage) - 100} {
-		t.Run(fmt.Sprint(sizeBytes), func(t *testing.T) {
-			swarm, _ := startSwarm(t)
-			card := t.TempDir()
-			replaceCard(t, card, "a.jpg", "b.jpg")
-			require.NoError(t, os.Truncate(filepath.Join(card, "b.jpg"), int64(sizeBytes)))
-			_, _ = submitCard(t, card)
-			replaceCard(t, card, "a.jpg", "b.jpg", "c.jpg")
-			for range 2 {
-				text, err := submitCard(t, card)
-				require.NoError(t, err)
-				require.Contains(t, text, "form the batch")
-				require.NotContains(t, text, "other files")
-				requireJobCounts(t, swarm, 3+min(sizeBytes, 1), 1) // an empty file has no job
+// Each command has a random subset of the images, under random names and paths: cards that grow, shrink, nest and overlap.
+func TestBatchHasExactlyTheImagesOfItsCommand(t *testing.T) {
+	const imageCount = 5
+	for seed := range uint64(3) {
+		swarm, _ := startSwarm(t)
+		handheld, random, cards := swarm.Connect(inprocess.Alpha1), rand.New(rand.NewPCG(seed, 419)), []string{t.TempDir(), t.TempDir()}
+		digestsByLabel, isSubmitted, label := map[string][]string{}, map[string]bool{}, ""
+		for range 8 {
+			card, hasDigest := cards[random.IntN(len(cards))], map[string]bool{}
+			replaceCard(t, card)
+			for index := range 1 + random.IntN(imageCount) {
+				content := append(slices.Clip(sampledata.PersonImage), byte(random.IntN(imageCount)))
+				require.NoError(t, os.WriteFile(filepath.Join(card, fmt.Sprint(index, ".jpg")), content, 0o600))
+				hasDigest[fmt.Sprintf("%x", sha256.Sum256(content))] = true
 			}
-		})
+			label = regexp.MustCompile(`form the batch "(.*)"`).FindStringSubmatch(submitAndReadErrors(t, card))[1]
+			digestsByLabel[label] = slices.Sorted(maps.Keys(hasDigest))
+			maps.Copy(isSubmitted, hasDigest)
+		}
+		require.Len(t, listJobs(t, swarm), len(isSubmitted), "each content has one job")
+		for label, expected := range digestsByLabel {
+			listed, err := handheld.QueryJobs(t.Context(), client.JobQuery{Batch: label})
+			require.NoError(t, err)
+			var digests []string
+			for _, job := range listed.Jobs {
+				digests = append(digests, job.InputSHA256)
+			}
+			require.ElementsMatch(t, expected, digests, "seed %d", seed)
+		}
+		runCommand(t, 0, "withdraw", label)
+		for _, job := range listJobs(t, swarm) {
+			require.Equal(t, slices.Contains(digestsByLabel[label], job.InputSHA256), job.IsReportWithdrawn, "seed %d", seed)
+		}
 	}
 }
 
@@ -187,52 +134,6 @@ func TestIncompleteFilesJoinNoCards(t *testing.T) {
 	}
 }
 
-func TestResumedSubmitContinuesTheBatchOfADirectoryWithOneFile(t *testing.T) {
-	swarm, _ := startSwarm(t)
-	card := t.TempDir()
-	replaceCard(t, card, "a.jpg")
-	submitWithKey(t, card)
-	replaceCard(t, card, "a.jpg", "b.jpg")
-	submitWithKey(t, card)
-	requireJobCounts(t, swarm, 2, 1)
-}
-
-func TestSubmitWarnsOfAResumedReportWithoutABatch(t *testing.T) {
-	swarm, _ := startSwarm(t)
-	startProxy(t, swarm, func(writer http.ResponseWriter, request *http.Request, proxy http.Handler) {
-		if query := request.URL.Query(); query.Get("name") == "a.jpg" { // as an earlier release submitted a single file
-			query.Del("batch")
-			request.URL.RawQuery = query.Encode()
-		}
-		proxy.ServeHTTP(writer, request)
-	})
-	card := t.TempDir()
-	replaceCard(t, card, "a.jpg", "b.jpg")
-	require.Contains(t, submitAndReadErrors(t, card), "in no batch")
-}
-
-func TestBatchOfASingleNamedFileTakesNoOtherFile(t *testing.T) {
-	for name, content := range map[string][]byte{"a.jpg": sampledata.PersonImage, "a.mp4": samplevideo.EncodeFlight(t, "person.jpg")} {
-		swarm, _ := startSwarm(t)
-		card := t.TempDir()
-		replaceCard(t, card, "b.jpg")
-		require.NoError(t, os.WriteFile(filepath.Join(card, name), content, 0o600))
-		submitAndReadErrors(t, filepath.Join(card, name))
-		earlierJobs := listJobs(t, swarm)
-		label := earlierJobs[0].Batch
-		require.True(t, strings.HasPrefix(label, name+" "), label)
-		require.Contains(t, submitAndReadErrors(t, card), fmt.Sprintf("the earlier batch %q", label))
-		requireJobCounts(t, swarm, len(earlierJobs)+1, 2)
-		writeImageVariant(t, filepath.Join(card, "c.jpg"), 0)
-		submitAndReadErrors(t, card)
-		require.Contains(t, submitAndReadErrors(t, filepath.Join(card, name)), fmt.Sprintf("form the batch %q", label))
-		requireJobCounts(t, swarm, len(earlierJobs)+2, 2)
-		for _, job := range listJobs(t, swarm) {
-			require.Equal(t, job.Name != "b.jpg" && job.Name != "c.jpg", job.Batch == label, job.Name)
-		}
-	}
-}
-
 func TestTruncatedImageLeavesItsKeyToItsCompleteCopy(t *testing.T) {
 	swarm, _ := startSwarm(t)
 	path, image := filepath.Join(t.TempDir(), "a.jpg"), sampledata.PersonImage
@@ -243,13 +144,9 @@ func TestTruncatedImageLeavesItsKeyToItsCompleteCopy(t *testing.T) {
 			require.Len(t, listJobs(t, swarm), index+1, "%d bytes", sizeBytes)
 		}
 	}
-	require.NoError(t, os.WriteFile(path, sampledata.EmptyImage, 0o600))
-	_, err := submitCard(t, path)
-	require.ErrorContains(t, err, "idempotency key")
 }
 
-func TestKnownIssueDamagedImageOfAnEarlierReleaseGetsASecondJob(t *testing.T) {
-	knownissue.Expect(t, "the key of an undecodable image has changed, and no request looks up a job by its key")
+func TestDamagedImageOfAnEarlierReleaseGetsNoSecondJob(t *testing.T) {
 	swarm, _ := startSwarm(t)
 	path, content := filepath.Join(t.TempDir(), "a.jpg"), sampledata.PersonImage[:len(sampledata.PersonImage)/2]
 	require.NoError(t, os.WriteFile(path, content, 0o600))
@@ -259,17 +156,6 @@ func TestKnownIssueDamagedImageOfAnEarlierReleaseGetsASecondJob(t *testing.T) {
 	require.NoError(t, err)
 	_, _ = submitCard(t, path) // the job of a truncated image may fail
 	require.Equal(t, 1, len(listJobs(t, swarm)))
-}
-
-func TestKnownIssueResumedSubmitWithAddedAndRemovedFilesSplitsItsBatch(t *testing.T) {
-	knownissue.Expect(t, "a card that has both gained and lost files looks like another card with some of the same files")
-	swarm, _ := startSwarm(t)
-	card := writeCard(t, 2)
-	submitWithKey(t, card)
-	require.NoError(t, os.Remove(filepath.Join(card, "a.jpg")))
-	writeImageVariant(t, filepath.Join(card, "100MEDIA", "0.jpg"), 0)
-	submitWithKey(t, card)
-	requireJobCounts(t, swarm, 3, 1)
 }
 
 func TestTwoCardsWithOneKeyAndACommonFileFormSeparateBatches(t *testing.T) {
@@ -290,7 +176,7 @@ func requireSeparateBatches(t *testing.T, paths ...string) {
 		writeImageVariant(t, filepath.Join(card, fmt.Sprint("b", index, ".jpg")), byte(1+index))
 		submitWithKey(t, card)
 	}
-	requireJobCounts(t, swarm, 2+len(slices.Compact(paths)), 2)
+	requireJobCounts(t, swarm, 3, 2)
 }
 
 func TestTwoCardsWithOneKeyAndOneMountPointFormSeparateBatches(t *testing.T) {

@@ -68,35 +68,17 @@ func TestRetryOfARequestThatStartedItsJobCreatesNoOther(t *testing.T) {
 	require.Len(t, listJobs(t, swarm), 1)
 }
 
-func TestBatchesHaveDifferentLabelsUnlessOneResumesTheOther(t *testing.T) {
+func TestBatchesHaveDifferentLabelsUnlessOneRepeatsTheOther(t *testing.T) {
 	swarm, _ := startSwarm(t)
-	countLabels := func() int {
-		isLabel := map[string]bool{}
-		for _, job := range listJobs(t, swarm) {
-			isLabel[job.Batch] = true
-		}
-		return len(isLabel)
-	}
-	submitCard := func(arguments ...string) {
-		runCommand(t, 0, append([]string{"submit", "--allow-late", "--no-wait"}, arguments...)...)
-	}
 	for range 4 {
-		submitCard(writeCard(t, 2))
+		runCommand(t, 0, "submit", "--allow-late", "--no-wait", writeCard(t, 2))
 	}
-	require.Equal(t, 4, countLabels())
+	requireJobCounts(t, swarm, 8, 4)
 
-	card := writeCard(t, 2)
-	submitCard("--idempotency-key=flight", card)
+	first := submitAndReadErrors(t, writeCard(t, 2))
 	time.Sleep(time.Second) // the time in a label has whole seconds
-	require.NoError(t, os.WriteFile(filepath.Join(card, "later.jpg"), sampledata.EmptyImage, 0o600))
-	submitCard("--idempotency-key=flight", card)
-	require.Equal(t, 5, countLabels())
-
-	for _, name := range []string{"a.jpg", "b.jpg", "later.jpg"} { // another card at the same path
-		require.NoError(t, os.Rename(filepath.Join(card, name), filepath.Join(card, "second-"+name)))
-	}
-	submitCard("--idempotency-key=flight", card)
-	require.Equal(t, 6, countLabels())
+	require.Equal(t, first, submitAndReadErrors(t, writeCard(t, 2)))
+	requireJobCounts(t, swarm, 10, 5)
 }
 
 func TestMaydayReadsStandardInputAndCanBeRepeatedAfterAMove(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/mission/incident"
+	"github.com/vuhara/swarmnet/internal/scan/batch"
 )
 
 const (
@@ -97,7 +98,7 @@ func (o *statusOptions) printJob(command *cobra.Command, handheld *client.Handhe
 		return err
 	}
 	var summary batchSummary
-	summary.addJob(submitResult{Job: &job})
+	summary.addJob(batch.Result{Job: &job})
 	return cmp.Or(printResult(&o.commonOptions, command.OutOrStdout(), job, formatJobDetails), summary.getError())
 }
 

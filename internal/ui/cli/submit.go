@@ -3,70 +3,33 @@ package cli
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
-	"maps"
-	"math"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/compute/video"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/scan/batch"
-	"github.com/vuhara/swarmnet/internal/service"
+	"github.com/vuhara/swarmnet/internal/scan/watch"
 )
 
 const (
 	// batchRetryCount keeps a brief overload from refusing the rest of a batch within a second.
 	batchRetryCount = 5
-	// maxRetryDelay is the longest retry hint that is worth a wait.
-	maxRetryDelay = 30 * time.Second
 	// reportTimeout is how long the command waits for its last survivor report to leave the handheld.
 	reportTimeout = 3 * time.Second
 )
 
 type submitOptions struct {
 	commonOptions
-	request                  client.JobRequest
-	isDetached               bool
+	batch.Options
 	watchedDirectory, format string
-	parallelCount            int
-	retryCount               int
-	// retriesFailure submits a failed job once more, since its key would return the same failure in every later run.
-	retriesFailure bool
-	// earlierReports keeps another scan of a watched video from repeating the withdrawn ones.
-	earlierReports []frameReport
-	// sidecar keeps the scan of a watched video from using the telemetry file of another recording.
-	sidecar video.KnownSidecar
-	// jobSlots is a semaphore of parallelCount, which images and the frames of all videos share.
-	jobSlots chan struct{}
-}
-
-// submitResult is the outcome for one file, and a line of the JSON output.
-type submitResult struct {
-	File string `json:"file"`
-	*client.Job
-	// Video replaces Job for a clip or a stream. It comes with an Error if a part was not scanned.
-	Video *video.Report `json:"video,omitempty"`
-	Error string        `json:"error,omitempty"`
-
-	err          error
-	lastReported *client.Job // the latest job of a video that has a survivor report
-	frameJobID   string      // of lastReported, or else of any frame of a video
-}
-
-func (r *submitResult) setError(err error) {
-	if err != nil {
-		r.err, r.Error = err, err.Error()
-	}
 }
 
 func newSubmitCommand() *cobra.Command {
@@ -86,26 +49,27 @@ Exit codes: 0 all succeeded, 2 invalid usage or input, 3 refused, 4 failed, 5 no
 	}
 	options.addFlags(command)
 	flags := command.Flags()
-	flags.StringVar(&options.request.Kind, "kind", executor.DefaultKind, "job kind: person, hotspot, or one that the drones' operator configured")
-	flags.DurationVar(&options.request.Deadline, "deadline", 0, "time allowed for the result (default 3s for each started megabyte, or more for many pixels)")
-	flags.BoolVar(&options.request.AllowLate, "allow-late", false, "wait out overload and lost coverage instead of being refused")
-	flags.BoolVar(&options.request.Urgent, "urgent", false, "go ahead of ordinary jobs")
-	flags.BoolVar(&options.request.NoReport, "no-report", false, "send no survivor report to the team and the command post")
-	flags.StringVar(&options.request.IdempotencyKey, "idempotency-key", "", "repeating the command with this `KEY` returns the same jobs instead of creating new ones")
-	flags.StringVar(&options.request.Batch, "batch", "", "`LABEL` under which these jobs are listed, shown and withdrawn together (default for several files: their directory, the time and a code)")
+	flags.StringVar(&options.Request.Kind, "kind", executor.DefaultKind, "job kind: person, hotspot, or one that the drones' operator configured")
+	flags.DurationVar(&options.Request.Deadline, "deadline", 0, "time allowed for the result (default 3s for each started megabyte, or more for many pixels)")
+	flags.BoolVar(&options.Request.AllowLate, "allow-late", false, "wait out overload and lost coverage instead of being refused")
+	flags.BoolVar(&options.Request.Urgent, "urgent", false, "go ahead of ordinary jobs")
+	flags.BoolVar(&options.Request.NoReport, "no-report", false, "send no survivor report to the team and the command post")
+	flags.StringVar(&options.Request.IdempotencyKey, "idempotency-key", "", "repeating the command with this `KEY` returns the same job for the same content, under any path")
+	flags.StringVar(&options.Request.Batch, "batch", "", "`LABEL` under which these jobs are listed, shown and withdrawn together (default for several files: their directory, the time and a code)")
 	flags.StringVar(&options.watchedDirectory, "watch", "", "scan each image or video that appears below `DIRECTORY` once, also across restarts, until interrupted; implies --allow-late")
-	flags.BoolVar(&options.isDetached, "no-wait", false, "print the job IDs once the handheld has recorded the jobs")
-	flags.IntVar(&options.parallelCount, "parallel", 4, "number of jobs in progress at one time")
-	flags.IntVar(&options.retryCount, "retries", 0, fmt.Sprintf("how often to resubmit a refused job after its retry hint (default 0 for one image, otherwise %d)", batchRetryCount))
+	flags.BoolVar(&options.IsDetached, "no-wait", false, "print the job IDs once the handheld has recorded the jobs")
+	flags.IntVar(&options.ParallelCount, "parallel", 4, "number of jobs in progress at one time")
+	flags.IntVar(&options.RetryCount, "retries", 0, fmt.Sprintf("how often to resubmit a refused job after its retry hint (default 0 for one image, otherwise %d)", batchRetryCount))
 	flags.StringVar(&options.format, "format", formatText, "output: text, json (one object per line), csv (one row per file) or geojson")
+	AddTrustFlag(command, &options.TrustsSidecar)
 	registerCompletion(command, "format", cobra.FixedCompletions(outputFormats, cobra.ShellCompDirectiveNoFileComp))
 	registerCompletion(command, "kind", cobra.FixedCompletions([]string{executor.KindPerson, executor.KindHotspot}, cobra.ShellCompDirectiveNoFileComp))
 	return command
 }
 
 func (o *submitOptions) runCommand(command *cobra.Command, arguments []string) error {
-	if o.parallelCount < 1 || o.retryCount < 0 {
-		return fmt.Errorf("%w: --parallel is %d and --retries is %d, expected at least 1 and 0", errUsage, o.parallelCount, o.retryCount)
+	if o.ParallelCount < 1 || o.RetryCount < 0 {
+		return fmt.Errorf("%w: --parallel is %d and --retries is %d, expected at least 1 and 0", errUsage, o.ParallelCount, o.RetryCount)
 	}
 	if isWatching := o.watchedDirectory != ""; isWatching == (len(arguments) > 0) {
 		return WrapUsageError(command, errors.New("expected files or directories, or else --watch"))
@@ -113,13 +77,13 @@ func (o *submitOptions) runCommand(command *cobra.Command, arguments []string) e
 	if !slices.Contains(outputFormats, o.format) || o.isJSON && o.format != formatText && o.format != formatJSON {
 		return WrapUsageError(command, fmt.Errorf("--format is %q, expected one of %v, and no other beside --json", o.format, outputFormats))
 	}
-	o.jobSlots = make(chan struct{}, o.parallelCount)
 	o.isJSON = o.isJSON || o.format == formatJSON
 	paths, skipped, listErr := batch.ListFiles(arguments)
 	if (len(paths) != 1 || video.IsVideo(paths[0])) && !command.Flags().Changed("retries") {
-		o.retryCount = batchRetryCount
+		o.RetryCount = batchRetryCount
 	}
-	handheld, err := o.connectToHandheld(command.Context())
+	ctx := command.Context()
+	handheld, err := o.connectToHandheld(ctx)
 	if err != nil {
 		return err
 	}
@@ -127,32 +91,42 @@ func (o *submitOptions) runCommand(command *cobra.Command, arguments []string) e
 	if err != nil {
 		return err
 	}
+	o.Handheld, o.OnNotice = handheld, output.printNotice
+	o.ReadImage = func(path string) ([]byte, error) { return readInput(command, path, job.MaxInputBytes) }
 	if o.watchedDirectory != "" {
-		o.request.AllowLate = true
-		return output.finishBatch(o.watchDirectory(command, handheld, output))
+		return output.finishBatch(o.watchDirectory(ctx, output))
 	}
 	for _, row := range skipped {
-		if err := output.writeSkipped(row); err != nil {
+		if err := output.WriteSkipped(row); err != nil {
 			return err
 		}
 	}
 	if listErr != nil {
 		return output.finishBatch(fmt.Errorf("%w: %w", errInput, listErr))
 	}
-	hasOtherFiles := false
-	mayGainFiles := o.request.IdempotencyKey != "" && paths[0] != "-" && !video.IsStream(paths[0])
-	if (len(paths) > 1 || mayGainFiles) && o.request.Batch == "" {
-		hasOtherFiles = o.assignBatchLabel(command, paths, len(paths) == 1 && slices.Equal(paths, arguments))
+	isResumable := o.Request.IdempotencyKey != "" && paths[0] != standardInput && !video.IsStream(paths[0])
+	if (len(paths) > 1 || isResumable) && o.Request.Batch == "" {
+		o.Request.Batch = batch.FormatLabel(ctx, paths, len(paths) == 1 && slices.Equal(paths, arguments), o.Request.IdempotencyKey)
 	}
 	unreadableCount := output.summary.fileCount
-	err = o.submitFiles(command, handheld, paths, output)
+	err = batch.NewSubmitter(o.Options).SubmitFiles(ctx, paths, output.WriteResult)
 	output.summary.fileCount = unreadableCount + len(paths) // an interruption leaves some without an outcome
-	err = output.finishBatch(err)
-	if err != nil {
+	if err := output.finishBatch(err); err != nil {
 		return err
 	}
-	o.printBatchLabels(command, paths, slices.Sorted(maps.Keys(output.summary.isReportedBatch)), hasOtherFiles)
+	if label := output.summary.reportedBatch; label != "" {
+		command.PrintErrf("The survivor reports form the batch %q.\n", label)
+	}
 	return cmp.Or(output.summary.getError(), checkReport(command, handheld, output.summary.lastReported))
+}
+
+func (o *submitOptions) watchDirectory(ctx context.Context, output *batchOutput) error {
+	profilePath, err := client.GetProfilePath()
+	if err != nil {
+		return fmt.Errorf("find the directory of the journal of --watch: %w", err)
+	}
+	o.Request.AllowLate = true
+	return watch.ScanDirectory(ctx, batch.NewSubmitter(o.Options), o.watchedDirectory, filepath.Dir(profilePath), output)
 }
 
 // checkReport warns if the report of reported, which may be nil, is still on the handheld, and fails if it cannot be
@@ -174,112 +148,17 @@ func checkReport(command *cobra.Command, handheld *client.Handheld, reported *cl
 	return nil
 }
 
-func (o *submitOptions) submitFiles(command *cobra.Command, handheld *client.Handheld, paths []string, output *batchOutput) error {
-	group, ctx := errgroup.WithContext(command.Context())
-	group.SetLimit(o.parallelCount)
-	for _, path := range paths {
-		if ctx.Err() != nil {
-			break
-		}
-		group.Go(func() error {
-			result := o.submitFile(ctx, handheld, output, path)
-			err := output.writeResult(result)
-			if err == nil && result.err != nil && GetExitCode(result.err) == ExitUnreachable {
-				return result.err
-			}
-			return err
-		})
-	}
-	return errors.Join(group.Wait(), command.Context().Err())
+// AddTrustFlag adds the flag that sets video.Sidecar.IsChosen.
+func AddTrustFlag(command *cobra.Command, isChosen *bool) {
+	command.Flags().BoolVar(isChosen, "trust-srt", false, "take a video's positions from the .SRT file with its name, even if their times do not match")
 }
 
-// deriveKey returns the idempotency key of path, or "" if the command has none.
-func (o *submitOptions) deriveKey(path string) string {
-	if o.request.IdempotencyKey == "" {
-		return ""
-	}
-	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q %q 0", o.request.IdempotencyKey, path)))
-}
-
-// deriveBatchKey adds the start of the file at path to a key other than "", so that two cards with equal paths form
-// separate batches.
-func deriveBatchKey(key, path string) string {
-	if key == "" {
-		return ""
-	}
-	contentID, _ := identifyContent(path, math.MaxInt64)
-	return key + contentID
-}
-
-func (o *submitOptions) submitFile(ctx context.Context, handheld *client.Handheld, output *batchOutput, path string) submitResult {
-	key := o.deriveKey(path)
-	if video.IsVideo(path) {
-		return o.submitVideo(ctx, handheld, output, path, key)
-	}
-	content, err := readInput(output.command, path, job.MaxInputBytes)
-	if err != nil {
-		return submitResult{File: path, Error: err.Error(), err: err}
-	}
-	if key != "" && o.isIncompleteImage(ctx, content) { // the key of path stays free for the complete copy
-		key = o.deriveKey(fmt.Sprintf("%s\x00%x", path, sha256.Sum256(content)))
-	}
-	return o.submitContent(ctx, handheld, path, content, key)
-}
-
-// isIncompleteImage reports whether content is truncated or undecodable. The format of a custom job kind is unknown.
-func (o *submitOptions) isIncompleteImage(ctx context.Context, content []byte) bool {
-	return slices.Contains(executor.GetBuiltInKinds(), o.request.Kind) && !batch.IsDecodable(ctx, content)
-}
-
-// submitContent runs the job of one file, with retries. key is the idempotency key of its first request.
-func (o *submitOptions) submitContent(ctx context.Context, handheld *client.Handheld, path string, content []byte, key string) submitResult {
-	o.jobSlots <- struct{}{}
-	defer func() { <-o.jobSlots }()
-	request, result := o.request, submitResult{File: path}
-	request.Name = filepath.Base(path)
-	request.Name = strings.ToValidUTF8(request.Name[:min(len(request.Name), service.MaxNameBytes)], "")
-	request.Input, request.IdempotencyKey = content, cmp.Or(key, client.NewIdempotencyKey()) // a request that fails may have started its job
-	submit := handheld.RunJob
-	if o.isDetached {
-		submit = handheld.SubmitJob
-	}
-	for attempt := 0; result.err == nil; attempt++ {
-		submitted, err := submit(ctx, request)
-		result.Job, result.err = nil, err
-		if submitted.ID != "" {
-			result.Job = &submitted
-		}
-		delay := time.Duration(submitted.RetryAfterMS) * time.Millisecond
-		if problem, ok := errors.AsType[*client.Problem](err); ok && result.Job == nil {
-			delay = problem.RetryAfter
-		}
-		if submitted.State == client.JobRefused || submitted.State == client.JobUnknown || submitted.State == client.JobFailed && o.retriesFailure && attempt == 0 {
-			request.RetryOf, delay = submitted.ID, cmp.Or(delay, time.Second)
-		}
-		if submitted.RetriedAs != "" { // an earlier run of the command has retried it
-			request.RetryOf, attempt = submitted.ID, attempt-1
-			continue
-		}
-		if delay == 0 || delay > maxRetryDelay || attempt == o.retryCount {
-			break
-		}
-		select {
-		case <-time.After(delay):
-			result.err = nil
-		case <-ctx.Done():
-			result.err = ctx.Err()
-		}
-	}
-	result.setError(result.err)
-	return result
-}
-
-func formatSubmitResult(result submitResult) string {
+func formatSubmitResult(result batch.Result) string {
 	if result.Video != nil {
-		lines := newRow(result).FormatLines()
+		lines := result.GetRow().FormatLines()
 		return formatBlock(lines[0], lines[1:])
 	}
-	if result.err == nil {
+	if result.Err == nil {
 		named := *result.Job
 		named.Name = result.File
 		return formatJob(named)

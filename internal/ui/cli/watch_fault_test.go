@@ -18,7 +18,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/live/inprocess"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata/samplevideo"
@@ -157,7 +156,8 @@ func TestLateTelemetryReportsANewPersonBesideAWithdrawnFrame(t *testing.T) {
 		"[partial][second]overlay=500:400:enable='between(t,2.4,3.6)',format=yuv420p"
 	swarm, _ := startSwarm(t)
 	card := t.TempDir()
-	clip := samplevideo.RunFFmpeg(t, "-loop", "1", "-framerate", "10", "-i", "empty.jpg", "-i", "person.jpg", "-filter_complex", filter, "-t", "8", "-crf", "8", "-threads", "1", "a.mp4")
+	clip := samplevideo.RunFFmpeg(t, "-loop", "1", "-framerate", "10", "-i", "empty.jpg", "-i", "person.jpg", "-filter_complex", filter, "-t", "8", "-crf", "8", "-threads", "1",
+		"-metadata", "creation_time=2024-05-06T00:00:00Z", "a.mp4")
 	require.NoError(t, os.WriteFile(filepath.Join(card, "a.mp4"), clip, 0o600))
 	watchUntil(t, card, 1, "--kind=person")
 	reported := listOpenReports(listJobs(t, swarm))
@@ -245,46 +245,52 @@ func TestWatchScansAVideoAgainWithACorrectedSidecarOfTheSameSize(t *testing.T) {
 	}
 }
 
-func TestWatchIgnoresTheSidecarOfTheNextRecordingUntilTheVideoIsUpdated(t *testing.T) {
-	swarm, _ := startSwarm(t)
-	card := t.TempDir()
-	require.NoError(t, os.WriteFile(filepath.Join(card, "a.mp4"), samplevideo.EncodeFlight(t, "person.jpg", "-sn"), 0o600))
-	require.NoError(t, os.WriteFile(filepath.Join(card, "a.SRT"), samplevideo.FormatTelemetry(), 0o600))
-	setModificationTimes := func(modifiedAt time.Time) {
-		for _, name := range []string{"a.mp4", "a.SRT"} {
-			require.NoError(t, os.Chtimes(filepath.Join(card, name), time.Time{}, modifiedAt))
-		}
-	}
-	setModificationTimes(time.Now().Add(-time.Hour))
-	watchUntil(t, card, 1)
-	jobCount := len(listJobs(t, swarm))
-
-	require.NoError(t, os.WriteFile(filepath.Join(card, "a.SRT"), samplevideo.FormatNextDayTelemetry(), 0o600))
-	require.NoError(t, os.WriteFile(filepath.Join(card, "b.jpg"), sampledata.EmptyImage, 0o600))
-	require.Equal(t, "b.jpg", watchUntil(t, card, 1)[0].Name)
-	require.Len(t, listJobs(t, swarm), jobCount+1)
-
-	setModificationTimes(time.Now())
-	watchUntil(t, card, 1)
-	require.Greater(t, len(listJobs(t, swarm)), jobCount+1)
-}
-
-func TestWatchIgnoresAStaleSidecarUntilBothFilesAreTouched(t *testing.T) {
+func TestWatchUsesTheSidecarOfAnotherRecordingOnlyIfItIsChosen(t *testing.T) {
 	swarm, _ := startSwarm(t)
 	card := writeFlightWithSidecar(t)
-	scanCard := func() (results string) {
-		watchUntil(t, card, 1)
+	require.NoError(t, os.WriteFile(filepath.Join(card, "a.SRT"), samplevideo.FormatNextDayTelemetry(), 0o600))
+	scanCard := func(flags ...string) (results string) {
+		watchUntil(t, card, 1, append(flags, "--kind=person")...)
 		for _, job := range listJobs(t, swarm) {
 			results += string(job.Result)
 		}
 		return results
 	}
-	require.NoError(t, os.Chtimes(filepath.Join(card, "a.mp4"), time.Time{}, time.Now()))
 	require.NotContains(t, scanCard(), "latitude")
-	for _, name := range []string{"a.mp4", "a.SRT"} {
-		require.NoError(t, os.Chtimes(filepath.Join(card, name), time.Time{}, time.Now()))
+	require.Regexp(t, "latitude.*unverified position", scanCard("--trust-srt"))
+}
+
+func TestWatchIgnoresTheSidecarOfTheNextRecording(t *testing.T) {
+	swarm, _ := startSwarm(t)
+	card := writeFlightWithSidecar(t)
+	watchUntil(t, card, 1)
+	jobCount := len(listJobs(t, swarm))
+	require.NoError(t, os.WriteFile(filepath.Join(card, "a.SRT"), samplevideo.FormatNextDayTelemetry(), 0o600))
+	require.NoError(t, os.Chtimes(filepath.Join(card, "a.mp4"), time.Time{}, time.Now()))
+	require.NoError(t, os.WriteFile(filepath.Join(card, "b.jpg"), sampledata.EmptyImage, 0o600))
+	require.Equal(t, "b.jpg", watchUntil(t, card, 1)[0].Name)
+	require.Len(t, listJobs(t, swarm), jobCount+1)
+}
+
+func TestFrameKeepsItsImageDigestWhenItsTelemetryArrives(t *testing.T) {
+	swarm, _ := startSwarm(t)
+	card := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(card, "a.mp4"), samplevideo.EncodeFlight(t, "person.jpg", "-sn"), 0o600))
+	watchUntil(t, card, 1)
+	require.NoError(t, os.WriteFile(filepath.Join(card, "a.SRT"), samplevideo.FormatTelemetry(), 0o600))
+	watchUntil(t, card, 1)
+	jobsBySource := map[string][]client.Job{}
+	for _, job := range listJobs(t, swarm) {
+		jobsBySource[job.Source] = append(jobsBySource[job.Source], job)
 	}
-	require.Contains(t, scanCard(), "latitude")
+	rescannedCount := 0
+	for _, jobs := range jobsBySource {
+		require.Equal(t, jobs[0].Name, jobs[len(jobs)-1].Name)
+		if jobs[0].InputSHA256 != jobs[len(jobs)-1].InputSHA256 {
+			rescannedCount++
+		}
+	}
+	require.Positive(t, rescannedCount)
 }
 
 func TestMovedVideoOfAnEarlierReleaseGetsNoSecondRow(t *testing.T) {
@@ -357,10 +363,7 @@ func TestWatchFinishesAnInterruptedScanWithoutTheNextSidecar(t *testing.T) {
 	require.True(t, hasLateFrame.Load())
 	require.False(t, hasNextDayFrame.Load())
 
-	for _, name := range []string{"a.mp4", "a.SRT"} {
-		require.NoError(t, os.Chtimes(filepath.Join(card, name), time.Time{}, time.Now()))
-	}
-	watchUntil(t, card, 1, "--kind=person")
+	watchUntil(t, card, 1, "--kind=person", "--trust-srt")
 	require.True(t, hasNextDayFrame.Load())
 }
 
@@ -471,31 +474,6 @@ func TestWatchUsesTheCopyOfItsSidecarAfterAnInterruptionBeforeTheFirstResponse(t
 	}
 }
 
-func TestWatchReplacesASidecarThatNoJobHasUsed(t *testing.T) {
-	swarm, _ := startSwarm(t)
-	card := writeFlightWithSidecar(t)
-	ctx, cancel := context.WithCancel(inprocess.NewContext(t))
-	defer cancel()
-	startProxy(t, swarm, func(writer http.ResponseWriter, request *http.Request, proxy http.Handler) {
-		if request.URL.Query().Has("name") {
-			cancel()
-			writer.WriteHeader(http.StatusBadGateway)
-			return
-		}
-		proxy.ServeHTTP(writer, request)
-	})
-	root := newRootCommand("submit", "--kind=person", "--parallel=1", "--watch", card)
-	root.SetOut(io.Discard)
-	root.SetErr(io.Discard)
-	require.NoError(t, root.ExecuteContext(ctx))
-	require.Empty(t, listJobs(t, swarm))
-
-	require.NoError(t, os.WriteFile(filepath.Join(card, "a.SRT"), samplevideo.FormatNextDayTelemetry(), 0o600))
-	observeFrames(t, swarm, func(name, body string) { assert.True(t, strings.Contains(body, "2024-05-07"), name) })
-	watchUntil(t, card, 1, "--kind=person")
-	require.NotEmpty(t, listJobs(t, swarm))
-}
-
 func TestWatchRepeatsAnInterruptedRescanWithTheCopyOfItsSidecar(t *testing.T) {
 	for name, changeSidecar := range map[string]func(path string) error{
 		"replaced": func(path string) error { return os.WriteFile(path, samplevideo.FormatNextDayTelemetry(), 0o600) },
@@ -531,7 +509,7 @@ func TestWatchScansWithASidecarThatIsRemovedAfterItWasCopied(t *testing.T) {
 			body, _ := io.ReadAll(request.Body) // an interrupted upload also fails in proxy
 			request.Body = io.NopCloser(bytes.NewReader(body))
 			assert.True(t, bytes.Contains(body, []byte("2024-05-06")), request.URL.Query().Get("name"))
-		} else if request.URL.Query().Has("batch") && !isRemoved.Swap(true) { // the listing of earlier reports follows the copy
+		} else if request.URL.Query().Has("source") && !isRemoved.Swap(true) { // the listing of earlier reports follows the copy
 			assert.NoError(t, os.Remove(filepath.Join(card, "a.SRT")))
 		}
 		proxy.ServeHTTP(writer, request)
@@ -605,8 +583,7 @@ func TestWithdrawalDoesNotMuteAnotherVideoWhoseFirstRequestWasLost(t *testing.T)
 	require.NotEmpty(t, listOpenReports(listJobs(t, swarm)))
 }
 
-func TestKnownIssueWithdrawalIsForgottenAfterAKillWithoutASidecar(t *testing.T) {
-	knownissue.Expect(t, "the first frame's job of a killed scan without telemetry counts as another video's, so withdrawn reports are repeated")
+func TestWithdrawalIsRememberedAfterAKillWithoutASidecar(t *testing.T) {
 	swarm, _ := startSwarm(t)
 	card, flags := t.TempDir(), []string{"--kind=person", "--batch=flight"}
 	require.NoError(t, os.WriteFile(filepath.Join(card, "a.mp4"), samplevideo.EncodeFlight(t, "person.jpg", "-sn"), 0o600))
@@ -621,19 +598,20 @@ func TestKnownIssueWithdrawalIsForgottenAfterAKillWithoutASidecar(t *testing.T) 
 	require.Empty(t, listOpenReports(listJobs(t, swarm)))
 }
 
-func TestKnownIssueWithdrawalIsForgottenWithAJournalOfAnEarlierRelease(t *testing.T) {
-	knownissue.Expect(t, "an earlier release journals no job of the first frame, so the video's own frames count as another video's")
-	swarm, profileDirectory := startSwarm(t)
+func TestWithdrawalIsRememberedWithAJournalOfAnEarlierRelease(t *testing.T) {
+	swarm, _ := startSwarm(t)
 	card, flags := writeFlightWithSidecar(t), []string{"--kind=person", "--batch=flight"}
+	startProxy(t, swarm, func(writer http.ResponseWriter, request *http.Request, proxy http.Handler) {
+		if query := request.URL.Query(); request.Method == http.MethodPost { // an earlier release labels no frame
+			query.Del("source")
+			request.URL.RawQuery = query.Encode()
+		}
+		proxy.ServeHTTP(writer, request)
+	})
 	watchUntil(t, card, 1, flags...)
+	t.Setenv("SWARMNET_API", swarm.Endpoint.URL)
 	require.NotEmpty(t, listOpenReports(listJobs(t, swarm)))
 	runCommand(t, 0, "withdraw", "flight")
-	journalPaths, _ := filepath.Glob(filepath.Join(profileDirectory, "watch-*.txt")) // the pattern is valid
-	require.Len(t, journalPaths, 1)
-	journal, err := os.ReadFile(journalPaths[0])
-	require.NoError(t, err)
-	lines := slices.DeleteFunc(strings.SplitAfter(string(journal), "\n"), func(line string) bool { return strings.Contains(line, `"started_sha256"`) })
-	require.NoError(t, os.WriteFile(journalPaths[0], []byte(strings.Join(lines, "")), 0o600))
 	corrected := bytes.ReplaceAll(samplevideo.FormatTelemetry(), []byte("gb_yaw: 0.0"), []byte("gb_yaw: 0.2"))
 	require.NoError(t, os.WriteFile(filepath.Join(card, "a.SRT"), corrected, 0o600))
 	watchUntil(t, card, 1, flags...)

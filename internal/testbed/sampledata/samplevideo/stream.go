@@ -38,7 +38,12 @@ func ServeMJPEG(tb testing.TB, frames ...[]byte) string {
 func ServeRTSP(tb testing.TB) string { return ServeRTSPAtRate(tb, 1) }
 
 // ServeRTSPAtRate is ServeRTSP over a link that delivers rate seconds of the stream each second.
-func ServeRTSPAtRate(tb testing.TB, rate float64) string {
+func ServeRTSPAtRate(tb testing.TB, rate float64) string { return serveRTSP(tb, rate, false) }
+
+// ServeRTSPOverUDP is ServeRTSP for a camera that refuses RTP over TCP.
+func ServeRTSPOverUDP(tb testing.TB) string { return serveRTSP(tb, 1, true) }
+
+func serveRTSP(tb testing.TB, rate float64, isUDPOnly bool) string {
 	packets, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(tb, err)
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
@@ -58,8 +63,8 @@ func ServeRTSPAtRate(tb testing.TB, rate float64) string {
 		if err != nil {
 			return
 		}
-		if answerUntilPlay(connection) == nil && assert.NoError(tb, encoder.Start()) {
-			relayPackets(packets, connection)
+		if clientPort, err := answerUntilPlay(connection, isUDPOnly); err == nil && assert.NoError(tb, encoder.Start()) {
+			relayPackets(packets, connection, clientPort)
 			_ = encoder.Wait() // the end of the test kills it
 		}
 		assert.NoError(tb, connection.Close())
@@ -67,34 +72,43 @@ func ServeRTSPAtRate(tb testing.TB, rate float64) string {
 	return "rtsp://" + listener.Addr().String() + "/thermal"
 }
 
-func answerUntilPlay(connection net.Conn) error {
+// answerUntilPlay returns the client's RTP port, or zero if it has chosen TCP.
+func answerUntilPlay(connection net.Conn, isUDPOnly bool) (clientPort int, _ error) {
 	const description = "v=0\r\no=- 0 0 IN IP4 127.0.0.1\r\ns=thermal\r\nt=0 0\r\nm=video 0 RTP/AVP 96\r\na=rtpmap:96 H264/90000\r\na=fmtp:96 packetization-mode=1\r\n"
 	for reader := textproto.NewReader(bufio.NewReader(connection)); ; {
 		line, _ := reader.ReadLine() // the next read repeats an error
 		header, err := reader.ReadMIMEHeader()
 		if err != nil {
-			return err
+			return 0, err
 		}
 		method, _, _ := strings.Cut(line, " ")
-		rest := "\r\n"
+		status, rest := "200 OK", "\r\n"
 		switch method {
 		case "DESCRIBE":
 			rest = fmt.Sprintf("Content-Type: application/sdp\r\nContent-Length: %d\r\n\r\n%s", len(description), description)
 		case "SETUP":
 			rest = "Session: 1\r\nTransport: RTP/AVP/TCP;unicast;interleaved=0-1\r\n\r\n"
+			_, ports, _ := strings.Cut(header.Get("Transport"), "client_port=")
+			if _, err := fmt.Sscanf(ports, "%d", &clientPort); err == nil {
+				rest = "Session: 1\r\nTransport: " + header.Get("Transport") + "\r\n\r\n"
+			} else if isUDPOnly {
+				status, rest = "461 Unsupported Transport", "\r\n"
+			}
 		}
-		_, err = fmt.Fprintf(connection, "RTSP/1.0 200 OK\r\nCSeq: %s\r\n%s", header.Get("CSeq"), rest)
+		_, err = fmt.Fprintf(connection, "RTSP/1.0 %s\r\nCSeq: %s\r\n%s", status, header.Get("CSeq"), rest)
 		if err != nil || method == "PLAY" {
-			return err
+			return clientPort, err
 		}
 	}
 }
 
-// relayPackets interleaves RTP packets as in RFC 2326, section 10.12.
-func relayPackets(packets, connection net.Conn) {
+// relayPackets sends RTP packets to clientPort, or without one interleaves them as in RFC 2326, section 10.12.
+func relayPackets(packets *net.UDPConn, connection net.Conn, clientPort int) {
 	for buffer := make([]byte, 2048); ; {
 		length, err := packets.Read(buffer)
-		if err == nil {
+		if err == nil && clientPort != 0 {
+			_, err = packets.WriteToUDP(buffer[:length], &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: clientPort})
+		} else if err == nil {
 			_, err = connection.Write(append(binary.BigEndian.AppendUint16([]byte{'$', 0}, uint16(length)), buffer[:length]...))
 		}
 		if err != nil {

@@ -1,4 +1,4 @@
-package cli
+package batch
 
 import (
 	"context"
@@ -21,9 +21,9 @@ func TestWithdrawalMutesNobodyElseWithinThePositionUncertainty(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, samplevideo.EncodeFlight(t, "person.jpg"), 0o600))
 	const withdrawnOffset, metersPerDegree = 4 * time.Second, 111_000
 	for distanceM, isNewPerson := range map[float64]bool{0.3: false, 1: true, 7: true} {
-		filter := withdrawalFilter{reports: []frameReport{{withdrawnOffset, true}}}
+		filter := withdrawalFilter{reports: []FrameReport{{withdrawnOffset, true}}}
 		var isReported atomic.Bool
-		_, err := filter.scanVideo(t.Context(), path, video.KnownSidecar{}, 1, func(_ context.Context, frame video.Frame) (executor.Result, error) {
+		_, err := filter.scanVideo(t.Context(), path, video.Sidecar{}, 1, func(_ context.Context, frame video.Frame) (executor.Result, error) {
 			result := executor.Result{Width: 640, Height: 512}
 			if (frame.Offset - withdrawnOffset).Abs() > maxSightingDistance {
 				return result, nil
@@ -47,9 +47,9 @@ func TestWithdrawalMutesNobodyBesideTheFalseAlarm(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "a.mp4")
 	require.NoError(t, os.WriteFile(path, samplevideo.EncodeFlight(t, "person.jpg"), 0o600))
 	const withdrawnOffset, metersPerDegree = 4 * time.Second, 111_000
-	filter := withdrawalFilter{reports: []frameReport{{withdrawnOffset, true}}}
+	filter := withdrawalFilter{reports: []FrameReport{{withdrawnOffset, true}}}
 	var isReported atomic.Bool
-	_, err := filter.scanVideo(t.Context(), path, video.KnownSidecar{}, 1, func(_ context.Context, frame video.Frame) (executor.Result, error) {
+	_, err := filter.scanVideo(t.Context(), path, video.Sidecar{}, 1, func(_ context.Context, frame video.Frame) (executor.Result, error) {
 		result, isMuted := executor.Result{Width: 640, Height: 512}, filter.shouldMute(frame)
 		if video.RoundOffset(frame.Offset) == withdrawnOffset {
 			result.Detections = []thermal.Detection{{Confidence: 0.4, Position: &thermal.GroundPosition{}}}

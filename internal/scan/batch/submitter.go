@@ -1,0 +1,132 @@
+package batch
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/base/realtime"
+	"github.com/vuhara/swarmnet/internal/compute/video"
+	"github.com/vuhara/swarmnet/internal/service"
+)
+
+// maxRetryDelay is the longest retry hint that is worth a wait.
+const maxRetryDelay = 30 * time.Second
+
+// Options holds the parameters of a Submitter.
+type Options struct {
+	Handheld *client.Handheld
+	// Request is the template of each job. With an IdempotencyKey, equal contents get one job, whatever their paths.
+	Request client.JobRequest
+	// IsDetached returns a job as soon as the handheld has recorded it.
+	IsDetached bool
+	// TrustsSidecar sets video.Sidecar.IsChosen.
+	TrustsSidecar bool
+	// ParallelCount limits the jobs in progress. RetryCount limits the retries of each refused one.
+	ParallelCount, RetryCount int
+	// ReadImage returns the content of a file that is no video. Its error wraps ErrInput.
+	ReadImage func(path string) ([]byte, error)
+	// OnNotice gets a line for the user. It must be safe for concurrent use.
+	OnNotice func(text string)
+}
+
+// Submitter has the swarm scan files. It is safe for concurrent use.
+type Submitter struct {
+	Options
+	// jobSlots is a semaphore of ParallelCount, which images and the frames of all videos share.
+	jobSlots chan struct{}
+}
+
+// NewSubmitter requires a positive options.ParallelCount.
+func NewSubmitter(options Options) *Submitter {
+	return &Submitter{options, make(chan struct{}, options.ParallelCount)}
+}
+
+// SubmitFiles passes the result of each of paths to onResult, which must be safe for concurrent use. It stops
+// at an error of onResult, and once the handheld is unreachable.
+func (s *Submitter) SubmitFiles(ctx context.Context, paths []string, onResult func(Result) error) error {
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(s.ParallelCount)
+	for _, path := range paths {
+		if groupCtx.Err() != nil {
+			break
+		}
+		group.Go(func() error {
+			result := s.submitFile(groupCtx, path)
+			err := onResult(result)
+			if err == nil && IsUnreachable(result.Err) {
+				return result.Err
+			}
+			return err
+		})
+	}
+	return errors.Join(group.Wait(), ctx.Err())
+}
+
+func (s *Submitter) submitFile(ctx context.Context, path string) Result {
+	if video.IsVideo(path) {
+		clip := Video{Source: path, Key: s.deriveKey(""), Sidecar: video.Sidecar{IsChosen: s.TrustsSidecar}, earlierKey: s.deriveKey(path)}
+		if !video.IsStream(path) {
+			clip.Digest, _ = ComputeFileDigest(ctx, path) // the scan reports the error
+		}
+		return s.SubmitVideo(ctx, clip)
+	}
+	content, err := s.ReadImage(path)
+	if err != nil {
+		return NewFailure(path, err)
+	}
+	digest := ComputeDigest(content)
+	return s.SubmitImage(ctx, path, content, s.selectKey(ctx, content, s.deriveKey("\x00"+digest), s.deriveKey(path), s.deriveKey(path+"\x00"+digest)))
+}
+
+// SubmitImage runs the job of one file, with retries. key is the idempotency key of its first request, or empty.
+func (s *Submitter) SubmitImage(ctx context.Context, path string, content []byte, key string) Result {
+	request := s.Request
+	request.Name, request.Input, request.IdempotencyKey = filepath.Base(path), content, key
+	result := s.runJob(ctx, request, false)
+	result.File = path
+	return result
+}
+
+// runJob submits a failed job once more if retriesFailure is set.
+func (s *Submitter) runJob(ctx context.Context, request client.JobRequest, retriesFailure bool) Result {
+	s.jobSlots <- struct{}{}
+	defer func() { <-s.jobSlots }()
+	request.Name = strings.ToValidUTF8(request.Name[:min(len(request.Name), service.MaxNameBytes)], "")
+	request.IdempotencyKey = cmp.Or(request.IdempotencyKey, client.NewIdempotencyKey()) // a request that fails may have started its job
+	submit, result := s.Handheld.RunJob, Result{BatchLabel: request.Batch}
+	if s.IsDetached {
+		submit = s.Handheld.SubmitJob
+	}
+	for attempt := 0; result.Err == nil; attempt++ {
+		submitted, err := submit(ctx, request)
+		result.Job, result.Err = nil, err
+		if submitted.ID != "" {
+			result.Job = &submitted
+		}
+		delay := time.Duration(submitted.RetryAfterMS) * time.Millisecond
+		if problem, ok := errors.AsType[*client.Problem](err); ok && result.Job == nil {
+			delay = problem.RetryAfter
+		}
+		if submitted.State == client.JobRefused || submitted.State == client.JobUnknown || submitted.State == client.JobFailed && retriesFailure && attempt == 0 {
+			request.RetryOf, delay = submitted.ID, cmp.Or(delay, time.Second)
+		}
+		if submitted.RetriedAs != "" { // an earlier run of the command has retried it
+			request.RetryOf, attempt = submitted.ID, attempt-1
+			continue
+		}
+		if delay == 0 || delay > maxRetryDelay || attempt == s.RetryCount {
+			break
+		}
+		realtime.Sleep(ctx, delay)
+		result.Err = ctx.Err()
+	}
+	result.setError(result.Err)
+	return result
+}

@@ -1,0 +1,41 @@
+package service
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/vuhara/swarmnet/internal/store"
+)
+
+// A job is in the batch of every request that has returned it, so that the withdrawal of a batch covers each image of
+// its command. The job's annotation has the first label, and an empty record under memberPrefix each further one.
+const memberPrefix = "service/batch/"
+
+func getMemberPrefix(batch string) string {
+	return fmt.Sprintf("%s%.16x/", memberPrefix, sha256.Sum256([]byte(batch)))
+}
+
+// addToBatch must be called on the loop. A lost record leaves a report open, which is the safe error.
+func (t *JobTable) addToBatch(repeated Job, batch string) {
+	if batch != "" && batch != repeated.Batch {
+		t.member.Store.Write(nil, store.Operation{Key: getMemberPrefix(batch) + repeated.ID.String(), Value: []byte{}, Archive: true, UseReserve: true})
+	}
+}
+
+// listAddedJobs returns the set of the IDs that addToBatch has added to batch.
+func (t *JobTable) listAddedJobs(ctx context.Context, batch string) (map[string]bool, error) {
+	if batch == "" {
+		return nil, nil
+	}
+	isAdded, prefix := map[string]bool{}, getMemberPrefix(batch)
+	return isAdded, t.handheld.Records.VisitRecords(ctx, prefix, func(record Record) error {
+		if errors.Is(record.Err, store.ErrUnreadable) {
+			return record.Err
+		}
+		isAdded[strings.TrimPrefix(record.Key, prefix)] = true
+		return nil
+	})
+}
