@@ -57,7 +57,7 @@ type JobRequest struct {
 	// Prepare, unless nil, replaces executor.Prepare with default options in SubmitJob.
 	Prepare PrepareFunc
 	// OnStart, unless nil, is called on the loop when the ledger has taken the job, before that is on disk.
-	OnStart func(job.Status)
+	OnStart func(status job.Status, upload []byte)
 
 	isDefaultDeadline bool
 	isRepeated        bool // its key is known
@@ -139,7 +139,7 @@ func (s *Submitter) StartJob(request JobRequest) (job.Status, error) {
 		s.handheld.Jobs.setDueFlag(request.IdempotencyKey, wasDue)
 	}
 	if err == nil && request.OnStart != nil {
-		request.OnStart(status)
+		request.OnStart(status, request.Input)
 	}
 	if err == nil && request.RetryOf != "" {
 		retried, _ := job.ParseID(request.RetryOf) // inheritRequest has found it

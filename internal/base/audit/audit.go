@@ -1,7 +1,11 @@
 // Package audit defines the evidence that drones record about copies, leases and executions.
 package audit
 
-import "time"
+import (
+	"fmt"
+	"hash/crc32"
+	"time"
+)
 
 // Kind names an audit event.
 type Kind string
@@ -28,10 +32,17 @@ type Event struct {
 	Token          string        `json:"token,omitempty"`
 	LeaseRemaining time.Duration `json:"lease_remaining_ns,omitempty"`
 	Completed      bool          `json:"completed,omitempty"`
+	// InputDigest is set on a Synced event whose copy is a job's input; see GetInputDigest.
+	InputDigest string `json:"input_digest,omitempty"`
 	// HasReceipt is set on a Released event whose cause is the receipt of the destination.
 	HasReceipt bool `json:"has_receipt,omitempty"`
 	// Part is empty unless a Stopped event is about one part of a split job, such as "1/2".
 	Part string `json:"part,omitempty"`
 	// Work is what a paced execution did. Only a Stopped event has it.
 	Work *Work `json:"work,omitempty"`
+}
+
+// GetInputDigest returns the length and a checksum of a job's input as it is uploaded. A partial or damaged copy has others.
+func GetInputDigest(input []byte) string {
+	return fmt.Sprintf("%d-%08x", len(input), crc32.Checksum(input, crc32.MakeTable(crc32.Castagnoli)))
 }

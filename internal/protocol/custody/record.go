@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/vuhara/swarmnet/internal/base/audit"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/store"
@@ -180,6 +179,6 @@ func (s *copyStore) recoverCopy(record []byte, unusedPieces map[string][]byte) e
 	c.pieces = storedPieces{count: pieceCount, hasRecord: true}
 	c.isWaiting, c.mayHaveOtherSet, c.isDormant = head.isWaiting, true, head.assignment.distant == c.self
 	s.setAssignment(c, head.assignment)
-	s.config.Environment.Record(audit.Event{Kind: audit.Synced, Item: c.ID})
+	s.recordSync(c)
 	return nil
 }

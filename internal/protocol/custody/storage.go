@@ -197,7 +197,7 @@ func (s *copyStore) refuseSuccessors() {
 func (s *copyStore) handleWrite(c *Copy, revision uint64, err error) {
 	if err == nil && !c.isOnDisk && !c.isRemoved() {
 		c.isOnDisk = true
-		s.config.Environment.Record(audit.Event{Kind: audit.Synced, Item: c.ID})
+		s.recordSync(c)
 	}
 	switch {
 	case c.isRemoved() || revision != c.Revision:

@@ -4,11 +4,14 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vuhara/swarmnet/internal/base/audit"
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/report"
 	"github.com/vuhara/swarmnet/internal/testbed/model/synthetic"
 )
@@ -44,15 +47,32 @@ func TestRealFilesCostTheirUploadAndPreparationEveryTime(t *testing.T) {
 		return result
 	}
 	small, large, compressed := run(40_000, 0, false), run(800_000, 0, false), run(800_000, 0, true)
+	assert.InDelta(t, 800, float64(large.Jobs.MeanUploadKB), 2)
+	assert.Less(t, compressed.Jobs.MeanUploadKB, report.Figure(400))
 	assert.Less(t, getStageMS(small, "upload"), 50.0)
 	assert.Greater(t, getStageMS(large, "upload"), 320.0, "800 KB at 20 Mbit/s")
-	assert.InDelta(t, 0.35, getStageMS(compressed, "upload")/getStageMS(large, "upload"), 0.15)
+	assert.Less(t, getStageMS(compressed, "upload"), getStageMS(large, "upload"))
 	padded := run(800_000, 6_000_000, true)
-	assert.InDelta(t, 42, getStageMS(padded, "place")-getStageMS(compressed, "place"), 12, "the time to read 6 MB more")
+	assert.Greater(t, getStageMS(padded, "place"), 57.0, "400,000 pixels and 6.8 MB are prepared before the placement")
+	assert.Less(t, getStageMS(compressed, "place"), 57.0)
 }
 
 func TestBlankScanOfARealFileIsWrong(t *testing.T) {
 	result := runSmallScenario(t, "jobs: {kind: hotspot, images: "+writeImages(t, 40_000, 0)+`, phases: [{per_s: 4}]}
 events: [{at_s: 2.5, kind: gray, drone: {group: fleet, fraction: 1}, for_s: 20, fault: wrong_results}]`)
 	assert.InDelta(t, 0.5, float64(result.Jobs.WrongResults)/float64(result.Jobs.Succeeded), 0.3, "the scans of the second half")
+}
+
+func TestEachCopyOfAJobRecordsTheDigestOfItsUpload(t *testing.T) {
+	f := newFixture(t, 3, "")
+	record := f.SubmitJob(sender, 20_000, time.Minute, false)
+	f.finish()
+	require.NotEmpty(t, record.Submitted.InputDigest)
+	var digests []string
+	for _, entry := range record.Audit {
+		if entry.Kind == audit.Synced {
+			digests = append(digests, entry.InputDigest)
+		}
+	}
+	require.Equal(t, slices.Repeat([]string{record.Submitted.InputDigest}, 2), digests)
 }

@@ -28,13 +28,7 @@ func (c *checker) checkJob(record *history.Job) {
 		return
 	}
 	if record.Accepted != nil {
-		var copies []history.Copy
-		for _, entry := range record.Audit {
-			if entry.Kind == audit.Synced {
-				copies = append(copies, history.Copy{Drone: entry.Drone, Time: entry.Time})
-			}
-		}
-		c.checkCopies(P1, record.ID, record.Accepted.Drones, record.Accepted.Time, copies)
+		c.checkCopies(P1, record.ID, record.Accepted.Drones, record.Accepted.Time, c.listWholeCopies(record))
 	}
 	if !c.LeasesDisabled {
 		c.checkLeases(record)
@@ -47,6 +41,22 @@ func (c *checker) checkJob(record *history.Job) {
 	if !c.SkipTiming {
 		c.checkOutcomeTime(record)
 	}
+}
+
+// listWholeCopies returns the synced copies of a job, and reports those that differ from its upload. A copy without a digest
+// holds the job's result.
+func (c *checker) listWholeCopies(record *history.Job) (copies []history.Copy) {
+	for _, entry := range record.Audit {
+		switch {
+		case entry.Kind != audit.Synced:
+		case entry.InputDigest != "" && entry.InputDigest != record.Submitted.InputDigest:
+			c.addViolation(P1, "%s synced an input of %s with the length and checksum %s at %v; the upload has %s",
+				entry.Drone, record.ID, entry.InputDigest, entry.Time.Duration(), record.Submitted.InputDigest)
+		default:
+			copies = append(copies, history.Copy{Drone: entry.Drone, Time: entry.Time})
+		}
+	}
+	return copies
 }
 
 // checkUnfinishedJob excuses a missing outcome only if the requester cannot know the job any more:

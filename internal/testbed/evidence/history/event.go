@@ -46,15 +46,17 @@ type Event struct {
 	Handheld mesh.NodeID `json:"handheld,omitempty"`
 	Time     Micros      `json:"time_us"`
 
-	Job        string    `json:"job,omitempty"`
-	Group      string    `json:"group,omitempty"`
-	SizeBytes  int       `json:"size_bytes,omitempty"`
-	DeadlineMS int64     `json:"deadline_ms,omitempty"`
-	AllowLate  bool      `json:"allow_late,omitempty"`
-	ImageSeed  uint64    `json:"image_seed,omitempty,string"` // regenerates the job's input
-	Status     job.State `json:"status,omitempty"`
-	Reason     *string   `json:"reason,omitempty"`
-	Correct    *bool     `json:"correct,omitempty"` // of a job's result, or of the result that a survivor report summarizes
+	Job         string    `json:"job,omitempty"`
+	Group       string    `json:"group,omitempty"`
+	SizeBytes   int       `json:"size_bytes,omitempty"`
+	UploadBytes int       `json:"upload_bytes,omitempty"` // 0 if the job was refused before it reached the ledger
+	InputDigest string    `json:"input_digest,omitempty"` // of the upload, as in audit.Event
+	DeadlineMS  int64     `json:"deadline_ms,omitempty"`
+	AllowLate   bool      `json:"allow_late,omitempty"`
+	ImageSeed   uint64    `json:"image_seed,omitempty,string"` // regenerates the job's input
+	Status      job.State `json:"status,omitempty"`
+	Reason      *string   `json:"reason,omitempty"`
+	Correct     *bool     `json:"correct,omitempty"` // of a job's result, or of the result that a survivor report summarizes
 	// Report marks a submission that asks for a survivor report, and an outcome that warrants one. The
 	// message_submitted of that report names the Job, and its message_delivered at a command post has Report too.
 	Report  bool     `json:"report,omitempty"`

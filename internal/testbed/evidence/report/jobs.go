@@ -34,6 +34,8 @@ type Jobs struct {
 	WrongResultsCorrected int    `json:"wrong_results_corrected"`
 	StableOnTimeFraction  Figure `json:"stable_on_time_fraction"`
 	MaxRefusalMS          Figure `json:"max_refusal_ms"`
+	// MeanUploadKB is the size of the input as it is uploaded, over the jobs that reached the ledger.
+	MeanUploadKB Figure `json:"mean_upload_kb"`
 	// RefusedAfterUpload counts the refused jobs whose upload timed out or had been admitted by a drone.
 	RefusedAfterUpload int `json:"refused_after_upload"`
 	Takeovers          int `json:"takeovers"`
@@ -81,7 +83,11 @@ func (b *builder) summarizeJobs() Jobs {
 	storms := slices.DeleteFunc(slices.Clone(b.Index.Faults), func(fault history.Event) bool { return fault.FaultKind != history.FaultLinkStorm })
 	var stable, affected, duringStorms []*history.Job
 	byGroup, findings := map[string][]*history.Job{}, b.indexFindings()
+	var uploadKB mean
 	for _, record := range b.jobs {
+		if record.Submitted.UploadBytes > 0 {
+			uploadKB.add(float64(record.Submitted.UploadBytes) / 1000)
+		}
 		if outcome := record.GetOutcome(); outcome != nil && outcome.IsWrongResult() {
 			jobs.WrongResults++
 			if findings[record.ID] != nil {
@@ -111,7 +117,7 @@ func (b *builder) summarizeJobs() Jobs {
 	}
 	jobs.StableOnTimeFraction = summarizeJobSet(stable).OnTimeFraction
 	jobs.Affected, jobs.AffectedJobs, jobs.DuringStorms = len(affected), summarizeJobSet(affected), summarizeJobSet(duringStorms)
-	jobs.LatencyBreakdown = summarizeStages(b.jobs)
+	jobs.MeanUploadKB, jobs.LatencyBreakdown = uploadKB.get(), summarizeStages(b.jobs)
 	return jobs
 }
 

@@ -70,7 +70,7 @@ func TestFilesHaveEveryContractField(t *testing.T) {
 	require.NoError(t, json.Unmarshal(content, &document))
 	for section, fields := range map[string]string{
 		"jobs": `offered succeeded failed refused on_time_fraction stable_on_time_fraction p50_ms p99_ms max_refusal_ms
-			takeovers fenced_results affected affected_succeeded executed_twice groups wrong_results wrong_results_corrected`,
+			takeovers fenced_results affected affected_succeeded executed_twice groups wrong_results wrong_results_corrected mean_upload_kb`,
 		"messages": "offered rejected acknowledged delivered p50_ms p99_ms urgent_p99_ms acknowledged_p99_ms lost_young",
 		"maydays":  "offered post_p99_ms all_hands_p99_ms",
 		"links":    "mean_lifetime_s median_lifetime_s mean_degree uncovered_fraction max_control_fraction stale_placement_fraction",

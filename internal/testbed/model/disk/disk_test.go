@@ -65,11 +65,11 @@ func TestWriteIsReportedAfterTheModelledSync(t *testing.T) {
 		}
 		for range 2 { // the second commit includes the segment header
 			target.Write(func(error) {}, store.Operation{Key: "first"})
-			scheduler.Advance(500 * time.Millisecond)
+			scheduler.Advance(750 * time.Millisecond) // the store also syncs its watermark, after a second
 		}
 		var reportedAt time.Duration
 		target.Write(func(error) { reportedAt = scheduler.Now() }, store.Operation{Key: "key", Value: make([]byte, 100_000)})
 		scheduler.Advance(time.Second)
-		require.Equal(t, time.Second+25*4096*time.Microsecond, reportedAt, "isShared %v", isShared)
+		require.Equal(t, 1500*time.Millisecond+25*4096*time.Microsecond, reportedAt, "isShared %v", isShared)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -262,8 +263,12 @@ func (d *Driver) ObserveSent(status message.Status) {
 	d.unacknowledged.Delete(id)
 }
 
-// ObserveDelivery records an entry of the handheld's inbox.
+// ObserveDelivery records an entry of the handheld's inbox, unless it is an internal message, which no client sends or reads.
 func (d *Driver) ObserveDelivery(delivery message.Delivery) {
+	if strings.HasPrefix(delivery.ContentType, client.ContentTypeInternalPrefix) {
+		d.inboxCursor = delivery.Cursor
+		return
+	}
 	isFinding := d.isCommandPost && delivery.ContentType == client.ContentTypeSurvivor && !delivery.WasEarly
 	d.recordEvent(history.Event{
 		Kind: history.MessageDelivered, Message: delivery.ID.String(), Sender: delivery.ID.Sender.ID,

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/mission/roster"
@@ -150,7 +151,7 @@ func TestRefusalHasTheTimeAtWhichTheClientHadIt(t *testing.T) {
 type lateAPI struct{ posted, answers chan func() }
 
 func (a lateAPI) SubmitJob(_ context.Context, request service.JobRequest) (service.Job, error) {
-	a.posted <- func() { request.OnStart(job.Status{}) }
+	a.posted <- func() { request.OnStart(job.Status{}, request.Input) }
 	return service.Job{}, nil
 }
 
@@ -238,3 +239,10 @@ func TestRejectionOfAPendingMessageIsRecordedOnce(t *testing.T) {
 }
 
 func (*fakeHandheld) GetRoster() *roster.Roster { return nil }
+
+func TestHistoryLeavesOutInternalMessages(t *testing.T) {
+	handheld := &fakeHandheld{inbox: []message.Delivery{{Cursor: 1}, {Cursor: 2, Content: message.Content{ContentType: client.ContentTypeCoverage}}}}
+	handheld.startDriver(t)
+	require.Len(t, handheld.events, 1)
+	require.Equal(t, uint64(1), handheld.events[0].Cursor)
+}

@@ -25,9 +25,9 @@ func (d *Driver) runJobClient(offered offeredJob) {
 	var tracked *trackedJob // belongs to the loop, like jobID
 	var jobID string
 	request.ReceivedAt, request.Prepare = time.Now().Add(offered.scheduledAt-d.Now()), d.prepareFile
-	request.OnStart = func(status job.Status) {
+	request.OnStart = func(status job.Status, upload []byte) {
 		jobID = status.ID.String()
-		tracked = d.recordSubmission(offered, jobID)
+		tracked = d.recordSubmission(offered, jobID, upload)
 		if tracked != nil {
 			tracked.isClientWaiting = true
 		}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/vuhara/swarmnet/internal/base/audit"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/service"
@@ -121,18 +122,22 @@ func (d *Driver) startJob(offered offeredJob, err error) {
 		status, err = d.client.StartJob(offered.JobRequest)
 	}
 	if err == nil {
-		d.recordSubmission(offered, status.ID.String())
+		d.recordSubmission(offered, status.ID.String(), offered.Input)
 	} else {
 		d.recordRejection(offered, err, getRefusalTime(offered.refusedAt, d.Now()))
 	}
 }
 
-// recordSubmission returns nil if the driver keeps no history.
-func (d *Driver) recordSubmission(offered offeredJob, id string) *trackedJob {
-	d.recordEvent(history.Event{
+// recordSubmission returns nil if the driver keeps no history. upload is nil for a job that the ledger did not take.
+func (d *Driver) recordSubmission(offered offeredJob, id string, upload []byte) *trackedJob {
+	event := history.Event{
 		Kind: history.JobSubmitted, Job: id, Group: d.Plan.scenario.GetHandheldGroup(d.Handheld).Name, SizeBytes: offered.sizeBytes,
 		DeadlineMS: offered.Deadline.Milliseconds(), AllowLate: offered.AllowLate, ImageSeed: offered.seed, Report: offered.ShouldReport,
-	}, offered.scheduledAt)
+	}
+	if upload != nil {
+		event.UploadBytes, event.InputDigest = len(upload), audit.GetInputDigest(upload)
+	}
+	d.recordEvent(event, offered.scheduledAt)
 	tracked := d.jobs.Get(id)
 	if tracked != nil {
 		tracked.refusedAt = offered.refusedAt
@@ -143,7 +148,7 @@ func (d *Driver) recordSubmission(offered offeredJob, id string) *trackedJob {
 // recordRejection records a job that the handheld has assigned no ID. It was offered, and counts as refused.
 func (d *Driver) recordRejection(offered offeredJob, cause error, at time.Duration) {
 	id := fmt.Sprintf("j-%s-unassigned-%016x", d.Handheld, offered.seed)
-	d.recordSubmission(offered, id)
+	d.recordSubmission(offered, id, nil)
 	d.recordErrorResponse(id, cause, at)
 }
 
