@@ -56,7 +56,7 @@ A failure cannot be shown before its sync ([bug 305](bug-305-outcome-waits-for-s
 | | Before | After |
 |---|---|---|
 | Lines that detect a copy | 206 | 0 |
-| Lines of `job/recovery.go` | 226 | 273 |
+| Lines of `job/recovery.go` | 226 | 263 |
 | Lines for backup and restore, without tests | 0 | about 1,300 |
 | Waits of a recovering job | 1.2, 5, 10 and 60 s | 0.8, 5 and 60 s |
 | Packet types of the job protocol | 15 | 17 |
