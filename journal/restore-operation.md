@@ -50,7 +50,8 @@ Two cases deliberately do not end as `unknown` after 60 s. An accepted job waits
 partition would lose a scan on an intact disk. A pending `allow_late` job keeps its wait of 5 s, since 60 s would delay every waiting image after each restart.
 The price is that an image, unlike a restore, can still give such a job a second outcome. The same holds for an image from the at most 1.6 s in which a job waited for coverage.
 
-**Refusals.** A client saw each refusal before its sync, so a crash could replace `no_standby` by an earlier `upload_timeout`. A client now waits up to 0.2 s for that sync. The first record no longer has a reason, and a job without one is refused as `restarted`.
+**Refusals.** A client saw each refusal before its sync, so a crash could replace `no_standby` by an earlier `upload_timeout`. A client now waits up to 0.2 s for that sync. A refusal after a restart keeps the last stored reason, and its `detail` names the restart.
+I first gave it the reason `restarted`. That is documented as obsolete, an independent checker rejected it, and it differs from what a client saw more often than the stored reason does.
 A failure cannot be shown before its sync ([bug 305](bug-305-outcome-waits-for-sync.md)), but `overdue` can, because it decides nothing.
 
 | | Before | After |

@@ -103,7 +103,7 @@ func (l *ledger) addJob(job *openJob) {
 
 // writeRecord syncs the record, then publishes the state that it had at this call and runs then.
 func (l *ledger) writeRecord(job *openJob, then func()) {
-	if job.Ticket != nil && job.isDurable { // the first record precedes any cause of a refusal
+	if job.Ticket != nil {
 		job.Reason = job.Ticket.getReason()
 	} else if !job.State.IsFinal() {
 		job.Reason = ""

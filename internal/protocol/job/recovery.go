@@ -72,7 +72,7 @@ func (t *Ticket) getReason() Reason {
 // storeRefusalReason syncs the reason of a refusal that is becoming likely, so that a restart repeats it.
 // Most jobs are accepted sooner, and need no such write.
 func (r *Requester) storeRefusalReason(job *openJob, now time.Duration) {
-	if job.Ticket != nil && job.isDurable && r.isDue(job.submittedAt+RefusalTimeout/3, now) && job.Reason != job.Ticket.getReason() {
+	if job.Ticket != nil && r.isDue(job.submittedAt+RefusalTimeout/3, now) && job.Reason != job.Ticket.getReason() {
 		r.writeRecord(job, nil)
 	}
 }
@@ -142,7 +142,7 @@ func (r *Requester) tryEndRecovery(job *openJob, now time.Duration) bool {
 		}
 		r.endAsUnknown(job, "the handheld's disk is from a backup, and no drone in reach has sent the job's outcome")
 	case job.MayHaveBeenRefused() && (isHeld || isOnNoDrone):
-		r.writeOutcome(job, newOutcome(Refused, cmp.Or(job.Reason, ReasonRestarted)), false)
+		r.writeOutcome(job, outcome{state: Refused, reason: cmp.Or(job.Reason, ReasonUploadTimeout), detail: "the handheld restarted before the job was accepted"}, false)
 	case isHeld && hasAskedAll:
 		r.resumeJob(job, now)
 	case job.input != nil && (isSilent || job.State == Pending && hasAskedAll && rounds.coveredCount >= requeueRounds):

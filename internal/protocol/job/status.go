@@ -39,7 +39,6 @@ const (
 	ReasonExecutionFailed Reason = "execution_failed"  // the job kind reported an error
 	ReasonExecutorCrashed Reason = "executor_crashed"  // its executions crashed repeatedly
 	ReasonOutcomeUnknown  Reason = "outcome_unknown"   // see Unknown
-	ReasonRestarted       Reason = "restarted"         // the handheld restarted before the job was accepted or refused
 )
 
 var reasonDetails = map[Reason]string{
@@ -52,7 +51,6 @@ var reasonDetails = map[Reason]string{
 	ReasonUploadTimeout:   "the input did not reach two drones in time",
 	ReasonDeadline:        "no result arrived before the deadline",
 	ReasonExecutorCrashed: "the job repeatedly crashed its executor or its drone",
-	ReasonRestarted:       "the handheld restarted before the job was accepted",
 }
 
 // Placement explains where a job was sent.
