@@ -39,6 +39,7 @@ const (
 	ProtocolAttachment
 	ProtocolDuplicate
 	ProtocolMissionLog
+	ProtocolAllHands
 	ProtocolCount
 )
 

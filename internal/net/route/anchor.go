@@ -82,3 +82,13 @@ func (d *droneRole) reviewRecords(now time.Duration) {
 		known.wasUsable = isUsable
 	}
 }
+
+// AppendAnchored appends the neighboring handhelds whose anchor is this drone, or for whose unreachable anchor it stands in.
+func (r *Router) AppendAnchored(handhelds []mesh.Peer) []mesh.Peer {
+	for _, up := range r.getHandhelds() {
+		if n, isUp := up.Context.(*neighbor); isUp && n.isAnchor {
+			handhelds = append(handhelds, up.Peer)
+		}
+	}
+	return handhelds
+}

@@ -11,7 +11,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/net/link"
 )
 
-// MaxFloodBytes is the largest payload that Flood accepts.
+// MaxFloodBytes is the largest payload that FloodDrones accepts.
 const MaxFloodBytes = 8 << 10
 
 const (
@@ -28,7 +28,7 @@ type floodKey struct {
 	sequence uint64
 }
 
-// flooder sends datagrams to every node. Its limits police new traffic, which each flood multiplies by the
+// flooder sends datagrams to every drone. Its limits police new traffic, which each flood multiplies by the
 // number of links; they are independent of the retry budget.
 type flooder struct {
 	forwarder *forwarder
@@ -51,42 +51,32 @@ func (f *flooder) takeToken(limiter *rate.Limiter) bool {
 	return limiter.AllowN(time.Unix(0, int64(f.forwarder.environment.Clock.Now())), 1)
 }
 
-// enqueueFlood sends data to the neighboring drones but excluded, and if isForHandhelds to the handhelds that prefer this drone.
-func (f *flooder) enqueueFlood(isForHandhelds bool, excluded *link.Neighbor, class mesh.Class, data []byte) (count int) {
-	for _, up := range f.forwarder.neighbors.layer.GetNeighbors() {
-		n, ok := up.Context.(*neighbor)
-		if ok && up != excluded && (n.id.IsDrone() || isForHandhelds && (n.isPreferred || n.isAnchor)) && f.forwarder.enqueueDatagram(n, class, nil, data, false) {
+// enqueueFlood sends data to the neighboring drones but excluded.
+func (f *flooder) enqueueFlood(excluded *link.Neighbor, class mesh.Class, data []byte) (count int) {
+	for _, n := range f.forwarder.neighbors.drones {
+		if n.link != excluded && f.forwarder.enqueueDatagram(n, class, nil, data, false) {
 			count++
 		}
 	}
 	return count
 }
 
-// Flood sends payload, best effort, once to every other reachable drone and handheld. It is encrypted
-// and authenticated hop by hop, so receivers trust the drones on the path for its origin. Flood returns
-// false if there is no link, payload exceeds MaxFloodBytes or the rate limit is reached.
-func (f *flooder) Flood(protocol mesh.Protocol, class mesh.Class, payload []byte) bool {
-	return f.startFlood(true, protocol, class, payload)
-}
-
-// FloodDrones is Flood to drones only. The two share one rate limit.
+// FloodDrones sends payload, best effort, once to every other reachable drone. It is encrypted and authenticated
+// hop by hop, so receivers trust the drones on the path for its origin. FloodDrones returns false if there is no
+// link, payload exceeds MaxFloodBytes or the rate limit is reached.
 func (f *flooder) FloodDrones(protocol mesh.Protocol, class mesh.Class, payload []byte) bool {
-	return f.startFlood(false, protocol, class, payload)
-}
-
-func (f *flooder) startFlood(isForHandhelds bool, protocol mesh.Protocol, class mesh.Class, payload []byte) bool {
 	if len(payload) > MaxFloodBytes || len(f.forwarder.neighbors.layer.GetNeighbors()) == 0 || !f.takeToken(f.originLimiter) {
 		f.forwarder.countEvent("route_floods_refused")
 		return false
 	}
 	f.sequence++
-	header := wire.Buffer{kindFlood}.Bool(isForHandhelds).Peer(f.forwarder.environment.Self).Uint(f.sequence).Byte(byte(protocol))
-	return f.enqueueFlood(isForHandhelds, nil, class, append(header, payload...)) > 0
+	header := wire.Buffer{kindFlood}.Peer(f.forwarder.environment.Self).Uint(f.sequence).Byte(byte(protocol))
+	return f.enqueueFlood(nil, class, append(header, payload...)) > 0
 }
 
 func (f *flooder) handleFlood(from *link.Neighbor, class mesh.Class, data []byte) {
 	reader := wire.NewReader(data[1:])
-	isForHandhelds, key, protocol, payload := reader.Bool(), floodKey{reader.Peer(), reader.Uint()}, mesh.Protocol(reader.Byte()), reader.Rest()
+	key, protocol, payload := floodKey{reader.Peer(), reader.Uint()}, mesh.Protocol(reader.Byte()), reader.Rest()
 	if reader.Err() != nil || len(payload) > MaxFloodBytes || from.Peer.ID.IsHandheld() && key.origin != from.Peer {
 		f.forwarder.countEvent("route_malformed")
 		return
@@ -102,7 +92,7 @@ func (f *flooder) handleFlood(from *link.Neighbor, class mesh.Class, data []byte
 	f.seen.Set(key, struct{}{})
 	f.seen.Trim(maxSeenFloods, nil)
 	if self.IsDrone() {
-		f.enqueueFlood(isForHandhelds, from, class, data)
+		f.enqueueFlood(from, class, data)
 	}
 	f.forwarder.deliverPayload(key.origin, protocol, payload)
 }

@@ -18,7 +18,7 @@ const (
 )
 
 // preferences holds the IDs of a handheld's best drones, its anchor first, and then zeros. They deliver to it
-// in each other's stead, and pass floods on to it.
+// in each other's stead.
 type preferences [preferredCount]uint16
 
 func readPreferences(reader *wire.Reader) (preferred preferences) {

@@ -78,3 +78,11 @@ func (h *handheldRole) listFurtherRelays(q *query, first *neighbor, now time.Dur
 }
 
 func (*droneRole) listFurtherRelays(*query, *neighbor, time.Duration) []hop { return nil }
+
+// GetPartition returns the partition of a handheld's neighboring drone, or 0 if that is unknown.
+func (r *Router) GetPartition(drone mesh.NodeID) mesh.NodeID {
+	if n := r.getNeighbor(drone); n != nil {
+		return n.partition
+	}
+	return 0
+}

@@ -216,33 +216,31 @@ func TestDatagramsAndFloodsCrossThreeHundredHops(t *testing.T) {
 	w := newTestSwarm(t, newLine(droneCount), []geo.Point{{X: -0.5}, {X: droneCount - 0.5}})
 	require.True(t, w.RunUntil(time.Minute, func() bool { return w.getRouter(drone(0)).IsReachable(handheld(1)) }))
 	require.True(t, w.sendDatagram(handheld(0), handheld(1), "datagram"))
-	require.True(t, w.getRouter(handheld(0)).Flood(testProtocol, mesh.ClassMessage, []byte("flood")))
-	require.True(t, w.RunUntil(5*time.Second, func() bool { return len(w.received[handheld(1)]) == 2 }))
+	require.True(t, w.getRouter(handheld(0)).FloodDrones(testProtocol, mesh.ClassMessage, []byte("flood")))
+	require.True(t, w.RunUntil(5*time.Second, func() bool { return len(w.received[handheld(1)]) == 1 && len(w.received[drone(droneCount-1)]) == 1 }))
 	require.Less(t, w.GetTraffic().MaxControlFraction, 0.03)
 }
 
-func TestFloodReachesEachNodeOnceAndIsRateLimited(t *testing.T) {
+func TestFloodReachesEachDroneOnceAndIsRateLimited(t *testing.T) {
 	w := newTestSwarm(t, append(newLine(6), geo.Point{X: 0.5, Y: 0.7}), []geo.Point{{Y: 0.3}, {X: 4.5}})
 	origin, self := w.GetStack(handheld(0)), w.GetEnvironment(handheld(0)).Self
-	require.True(t, origin.Router.Flood(testProtocol, mesh.ClassUrgent, []byte("all")))
-	w.Run(500 * time.Millisecond)
 	require.True(t, origin.Router.FloodDrones(testProtocol, mesh.ClassUrgent, []byte("drones")))
 	w.Run(500 * time.Millisecond)
-	expected := []reception{{self, "all"}, {self, "drones"}}
+	expected := []reception{{self, "drones"}}
 	for index := range w.Scenario.GetDroneCount() {
 		require.Equal(t, expected, w.received[drone(index)])
 	}
-	require.Equal(t, expected[:1], w.received[handheld(1)])
+	require.Empty(t, w.received[handheld(1)])
 	require.Empty(t, w.received[handheld(0)])
 
 	acceptedCount := 0
 	for range 100 {
-		if w.getRouter(drone(0)).Flood(testProtocol, mesh.ClassUrgent, nil) {
+		if w.getRouter(drone(0)).FloodDrones(testProtocol, mesh.ClassUrgent, nil) {
 			acceptedCount++
 		}
 	}
 	require.Equal(t, 5, acceptedCount)
-	require.False(t, w.getRouter(drone(1)).Flood(testProtocol, mesh.ClassUrgent, make([]byte, route.MaxFloodBytes+1)))
+	require.False(t, w.getRouter(drone(1)).FloodDrones(testProtocol, mesh.ClassUrgent, make([]byte, route.MaxFloodBytes+1)))
 }
 
 func TestNeighborsSeeStatusAndLinks(t *testing.T) {

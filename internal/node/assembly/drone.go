@@ -5,6 +5,7 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/version"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
+	"github.com/vuhara/swarmnet/internal/protocol/allhands"
 	"github.com/vuhara/swarmnet/internal/protocol/attachment"
 	"github.com/vuhara/swarmnet/internal/protocol/custody"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
@@ -22,6 +23,7 @@ type Drone struct {
 	*Stack
 	custody     *custody.Manager
 	worker      *job.Worker
+	AllHands    *allhands.Log
 	custodian   *message.Custodian
 	attachments *attachment.Custodian
 	reporter    *telemetry.Reporter
@@ -60,9 +62,12 @@ func NewDrone(config Config, runner job.Runner) (*Drone, error) {
 		Environment: environment, Network: n.Router, Transfers: n.Transfers, Custody: n.custody, Store: config.Store,
 		Runner: runner, Merge: merge, Tuning: config.Tuning.Job, IsRevoked: config.Keyring.IsRevoked,
 	})
+	n.AllHands = allhands.NewLog(allhands.Config{
+		Environment: environment, Network: n.Router, Keyring: config.Keyring, Store: config.Store, CapacityBytes: config.Tuning.Message.AllHandsLogBytes,
+	})
 	n.custodian = message.NewCustodian(message.CustodianConfig{
 		Environment: environment, Network: n.Router, Topology: n.Router, Navigator: config.Navigator, Keyring: config.Keyring,
-		Custody: n.custody, Store: config.Store,
+		Custody: n.custody, Store: config.Store, Log: n.AllHands,
 	})
 	n.attachments = attachment.NewCustodian(attachment.CustodianConfig{
 		Environment: environment, Network: n.Router, Transfers: n.Transfers, Custody: n.custody, IsRevoked: config.Keyring.IsRevoked, Tuning: config.Tuning.Attachment,
@@ -90,7 +95,7 @@ func newHealthSource(config Config) func() telemetry.Health {
 func (n *Drone) getLoad() telemetry.Load {
 	return telemetry.Load{
 		Utilization: n.worker.GetUtilization(), HeldJobCount: n.worker.GetHeldJobCount(), IsDraining: n.isDraining,
-		HeldMessageCount: n.custodian.GetHeldCount(), AcknowledgedCount: n.custodian.GetAcknowledgedCount(),
+		HeldMessageCount: n.custodian.GetHeldCount(), AcknowledgedCount: n.custodian.GetAcknowledgedCount() + n.AllHands.GetAcknowledgedCount(),
 	}
 }
 
@@ -100,6 +105,7 @@ func (n *Drone) Tick() {
 	n.custody.Tick()
 	n.worker.Tick()
 	n.custodian.Tick()
+	n.AllHands.Tick()
 	n.attachments.Tick()
 	n.reporter.Tick()
 	n.EndTick()
@@ -109,11 +115,14 @@ func (n *Drone) Tick() {
 func (n *Drone) Drain() {
 	n.isDraining = true
 	n.custody.Drain()
+	n.AllHands.Drain()
 }
 
 // IsDrained reports whether Drain has finished, so that the drone can leave without reducing any item
 // to one copy.
-func (n *Drone) IsDrained() bool { return n.isDraining && n.custody.GetCopyCount() == 0 }
+func (n *Drone) IsDrained() bool {
+	return n.isDraining && n.custody.GetCopyCount() == 0 && n.AllHands.IsDrained()
+}
 
 // IsHoldingJobs reports whether the drone is the holder of an accepted, unfinished job.
 func (n *Drone) IsHoldingJobs() bool { return n.worker.GetHeldJobCount() > 0 }

@@ -1,6 +1,7 @@
 package message
 
 import (
+	"bytes"
 	"strings"
 	"testing"
 	"time"
@@ -9,8 +10,9 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/identity"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
+	"github.com/vuhara/swarmnet/internal/protocol/allhands"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
+	"github.com/vuhara/swarmnet/internal/testbed/simulator/virtual"
 )
 
 // narrowLink models the queues of a 500 kbit/s link from drone 0 to the other drones. A datagram waits for
@@ -64,53 +66,132 @@ func newNarrowSwarm(t *testing.T, droneCount, absentCount int) (*swarm, *narrowL
 	return s, link
 }
 
-func TestKnownIssueAllHandsMaydayMissesAFerry(t *testing.T) {
-	knownissue.Expect(t, "each recipient needs a step of its own, and one that was heard has no precedence over those that never were")
+func TestAllHandsMaydayCatchesAFerry(t *testing.T) {
 	for _, absentCount := range []int{10, 2000} {
 		s, _ := newNarrowSwarm(t, 3, absentCount)
 		ferry, recipient := mesh.DroneID(2), mesh.HandheldID(1)
 		s.Isolate(ferry)
 		s.waitForState(s.sendText(0, "evacuate"), Stored)
-		s.Run(2 * floodRepairDelay) // until drone 0 has the receipt
+		s.Run(4 * time.Second) // until drone 0 has the receipt
 		require.Len(t, s.readBodies(1), 1)
 		s.Isolate(recipient)
 		for range 3 {
 			s.waitForState(s.sendText(0, "update"), Stored)
 		}
 		s.waitForState(s.sendRequest(0, buildRepeatedMayday()), Stored)
-		s.Run(5 * ferryDelay)
+		s.Run(15 * time.Second)
 		s.Connect(mesh.DroneID(0), ferry)
-		s.drones[0].loader.assignFerries([]itinerary{{drone: ferry}})
 		s.Run(5 * time.Second)
 		s.Isolate(ferry)
 		s.Connect(ferry, recipient)
 		s.Run(time.Minute)
-		s.drones[2].dispatcher.handleReachable(recipient)
 		s.Run(10 * time.Second)
 		require.Contains(t, s.readBodies(1), "mayday", "absentCount %d", absentCount)
 	}
 }
 
-// requireTimelyStorage sends request to all hands twice, the second time after the first one's unicasts to the absent handhelds.
+// requireTimelyStorage sends request to all hands twice.
 func requireTimelyStorage(t *testing.T, request Request) {
 	for _, absentCount := range []int{10, 2000} {
 		s, link := newNarrowSwarm(t, 2, absentCount)
 		s.handhelds[0].sender.network = rendezvousNetwork{s.handhelds[0].sender.network, link}
 		s.waitForState(s.sendRequest(0, request), Stored)
-		s.Run(floodRepairDelay + time.Duration(absentCount)*spreadPerRecipient)
+		s.Run(2*time.Second + time.Duration(absentCount)*time.Millisecond)
 		id := s.sendRequest(0, request)
 		require.True(t, s.RunUntil(2*time.Second, func() bool { return s.getStatus(id).State == Stored }), "absentCount %d", absentCount)
 	}
 }
 
-func TestKnownIssueAbsentHandheldsDelayStorageOfAText(t *testing.T) {
-	knownissue.Expect(t, "the unicasts of an all-hands text to absent handhelds precede the next custody offer on a narrow link")
+func TestAbsentHandheldsDoNotDelayStorageOfAText(t *testing.T) {
 	requireTimelyStorage(t, buildRequest(strings.Repeat("x", 2000)))
 }
 
-func TestKnownIssueAbsentHandheldsDelayStorageOfAMayday(t *testing.T) {
-	knownissue.Expect(t, "the unicasts of an all-hands mayday to absent handhelds precede the next urgent custody offer on a narrow link")
+func TestAbsentHandheldsDoNotDelayStorageOfAMayday(t *testing.T) {
 	request := buildRequest(strings.Repeat("x", 200))
 	request.Urgent = true
 	requireTimelyStorage(t, request)
+}
+
+func TestUrgentAllHandsMessageGoesToThePostWithoutTheLog(t *testing.T) {
+	s := newSwarm(t, 1, 2, 3, func(s *swarm) {
+		devices := identity.ListDevices(2, 3)
+		for index := range devices[2:] {
+			devices[2+index].Role = []identity.Role{identity.RoleHandheld, identity.RoleHandheld, identity.RoleCommandPost}[index]
+		}
+		var err error
+		s.mission, err = identity.GenerateMission(1, devices)
+		require.NoError(t, err)
+	})
+	s.Filter = func(datagram harness.Datagram) bool {
+		return datagram.Protocol != mesh.ProtocolAllHands && datagram.Class <= mesh.ClassUrgent
+	}
+	s.sendText(0, "direct", 2)
+	id := s.sendMayday(0)
+	s.Run(500 * time.Millisecond)
+	require.Equal(t, []string{"direct", "mayday"}, s.readBodies(2))
+	require.Equal(t, []mesh.NodeID{mesh.HandheldID(1)}, s.getStatus(id).Undelivered)
+	s.Filter = nil
+	s.waitUntilIdle()
+	require.Equal(t, [][]string{{"mayday"}, {"direct", "mayday"}}, [][]string{s.readBodies(1), s.readBodies(2)})
+}
+
+func TestDirectMessageWaitsForTheAllHandsMessageBeforeIt(t *testing.T) {
+	s := newSwarm(t, 1, 2, 3)
+	s.Filter = func(datagram harness.Datagram) bool { return datagram.Protocol != mesh.ProtocolAllHands }
+	s.sendText(0, "all hands")
+	direct := s.sendText(0, "direct", 1)
+	s.Run(5 * time.Second)
+	require.Equal(t, Queued, s.getStatus(direct).State, "its predecessor is on no drone")
+
+	s.Filter = func(datagram harness.Datagram) bool {
+		return datagram.Protocol != mesh.ProtocolAllHands || datagram.Destination != mesh.HandheldID(1)
+	}
+	s.waitForState(direct, Stored)
+	s.handhelds[0].Crash()
+	s.Run(5 * time.Second)
+	require.Empty(t, s.readBodies(1))
+	s.Filter = nil
+	s.waitUntilIdle()
+	require.Equal(t, []string{"all hands", "direct"}, s.readBodies(1))
+}
+
+func TestAllHandsMessageIsNotStoredBeforeTheDirectMessageBeforeIt(t *testing.T) {
+	s := newSwarm(t, 1, 2, 3)
+	s.Isolate(mesh.HandheldID(1))
+	s.Filter = func(datagram harness.Datagram) bool { return getKind(datagram) != kindSubmit }
+	s.sendText(0, "direct", 1)
+	id := s.sendText(0, "all hands")
+	s.Run(10 * time.Second)
+	require.Equal(t, Queued, s.getStatus(id).State)
+	require.Equal(t, []string{"all hands"}, s.readBodies(2))
+	s.Filter = nil
+	s.waitForState(id, Stored)
+}
+
+func TestNewDiskDoesNotWaitForAnAllHandsMessageThatTheOldOneHad(t *testing.T) {
+	s := newSwarm(t, 1, 2, 3)
+	s.Isolate(mesh.HandheldID(2)) // which keeps the first message open, so that the second names it
+	s.sendText(0, "first")
+	s.Run(5 * time.Second)
+	s.restartHandheld(1, virtual.NewDisk())
+	s.Run(time.Second)
+	s.sendText(0, "second")
+	s.Run(time.Second)
+	require.Equal(t, []string{"second"}, s.readBodies(1))
+}
+
+func TestTamperedLogEntryIsNotDelivered(t *testing.T) {
+	s := newSwarm(t, 1, 2, 3)
+	s.Isolate(mesh.HandheldID(1))
+	entry, _, _ := s.handhelds[0].sender.BuildEntry(allhands.ID(s.waitForState(s.sendText(0, "original"), Stored).ID))
+	for index := range entry.Data {
+		tampered := bytes.Clone(entry.Data)
+		tampered[index] ^= 2
+		s.handhelds[1].receiver.HandleDelivery(mesh.DroneID(0), allhands.Delivery{Data: tampered})
+	}
+	s.Run(time.Second)
+	require.Empty(t, s.readBodies(1))
+	s.handhelds[1].receiver.HandleDelivery(mesh.DroneID(0), allhands.Delivery{Data: entry.Data})
+	s.Run(time.Second)
+	require.Equal(t, []string{"original"}, s.readBodies(1))
 }

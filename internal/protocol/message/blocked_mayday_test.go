@@ -94,7 +94,8 @@ func TestEnvelopeWithAnAlteredMaydayFlagIsMalformed(t *testing.T) {
 	for _, recipientIndices := range [][]int{{1}, {1, 2}, nil} {
 		s := newSwarm(t, 1, 2, 3)
 		s.Isolate(mesh.HandheldID(1))
-		altered := *s.drones[0].held[s.waitForState(s.sendText(0, "text", recipientIndices...), Stored).ID].envelope
+		sender := s.handhelds[0].sender
+		altered := *sender.getEnvelope(sender.findOpen(s.waitForState(s.sendText(0, "text", recipientIndices...), Stored).ID))
 		altered.isMayday = true
 		require.Error(t, s.handhelds[1].receiver.handleEnvelope(replyTarget{id: mesh.DroneID(0)}, altered.appendTo(nil)))
 	}

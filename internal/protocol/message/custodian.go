@@ -11,6 +11,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/timer"
 	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/identity"
+	"github.com/vuhara/swarmnet/internal/protocol/allhands"
 	"github.com/vuhara/swarmnet/internal/protocol/custody"
 	"github.com/vuhara/swarmnet/internal/store"
 )
@@ -34,6 +35,7 @@ type CustodianConfig struct {
 	Keyring     *identity.Keyring
 	Custody     *custody.Manager
 	Store       store.Store
+	Log         *allhands.Log
 }
 
 // Custodian takes messages into two-copy custody and delivers them. Delivery starts in parallel with
@@ -60,6 +62,7 @@ func NewCustodian(config CustodianConfig) *Custodian {
 	p := newPort(config.Environment, config.Network, config.Keyring)
 	c := &Custodian{port: p, custody: config.Custody, marks: loadMarks(config.Store), dispatcher: &dispatcher{port: p, onRevoked: (*destination).abandonTasks}, held: map[ID]*heldMessage{}, deliveryCounts: map[mesh.Peer]int{}}
 	c.loader, c.ferry = newLoader(c.dispatcher, config.Topology, config.Navigator), newFerry(c.dispatcher, c.marks, config.Topology)
+	c.marks.log = config.Log
 	c.dispatcher.isReachable, c.dispatcher.onProbeSkipped = config.Topology.IsReachable, func() {}
 	c.dispatcher.onProbe, c.queryTimer.Fire = c.loader.handleSilence, c.queryBlocked
 	config.Custody.Register(mesh.ProtocolMessage, c)
@@ -88,7 +91,6 @@ func (c *Custodian) GetAcknowledgedCount() uint64 { return c.acknowledgedCount }
 func (c *Custodian) handleDatagram(peer mesh.Peer, payload []byte) {
 	origin, reader := peer.ID, wire.NewReader(payload)
 	switch kind := reader.Byte(); {
-	case kind == kindFlood:
 	case kind == kindSubmit:
 		c.handleSubmit(origin, reader)
 	case kind == kindReply:

@@ -17,7 +17,6 @@ const (
 	kindRefusal                        // drone to sender: ID, cause
 	kindProgress                       // among sender and custodians: ID, partner (0 unless confirmed), bitmap of delivered recipients, throttle interval
 	kindDeliver                        // holder to recipient: an envelope and an offer
-	kindFlood                          // sender to every handheld: an all-hands envelope
 	kindAnnouncement                   // holder to recipient or ferry: summaries
 	kindReply                          // recipient or drone to a holder: summaries with a verdict
 	kindMarkQuery                      // holder to drones: summaries, of which they answer only those that are delivered or held

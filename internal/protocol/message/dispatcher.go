@@ -69,7 +69,7 @@ func (d *dispatcher) addTask(t *task, carried payload, dueAt time.Duration) {
 	isInStream := func(index int) bool {
 		return 0 <= index && index < len(target.tasks) && target.tasks[index].id.Sender == t.id.Sender
 	}
-	t.isUrgent = t.isUrgent || !t.isFlooded && isInStream(index+1) && target.tasks[index+1].isUrgent
+	t.isUrgent = t.isUrgent || isInStream(index+1) && target.tasks[index+1].isUrgent
 	for index--; t.isUrgent && isInStream(index) && !target.tasks[index].isUrgent; index-- {
 		target.tasks[index].escalatePriority()
 	}
@@ -120,7 +120,7 @@ func (t *destination) serveTasks() {
 		due, remaining = t.serveStream(stream, due), remaining[len(stream):]
 	}
 	isExempt := func(current *task) bool {
-		return current.attemptCount == 0 && !current.isBackup || current.hasPriority()
+		return current.attemptCount == 0 && !current.isBackup || current.isUrgent
 	}
 	switch {
 	case len(due) == 0:

@@ -10,6 +10,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/identity"
+	"github.com/vuhara/swarmnet/internal/protocol/allhands"
 	"github.com/vuhara/swarmnet/internal/store"
 )
 
@@ -52,6 +53,13 @@ func NewEndpoint(config EndpointConfig) (*Endpoint, error) {
 		return nil, err
 	}
 	e := &Endpoint{port: p, outbox: sent, inbox: received, sender: newSender(p, sent, received), receiver: newReceiver(p, received), reclaimedAt: p.Clock.Now()}
+	p.log = allhands.NewEndpoint(allhands.EndpointConfig{Environment: config.Environment, Network: config.Network, Inbox: e.receiver, Outbox: e.sender})
+	e.sender.startRecovered()
+	config.Network.Handle(mesh.ProtocolAllHands, func(origin mesh.Peer, payload []byte) {
+		if !e.isRevoked() {
+			p.log.HandleDatagram(origin, payload)
+		}
+	})
 	config.Network.Handle(mesh.ProtocolMessage, e.handleDatagram)
 	return e, nil
 }
@@ -65,6 +73,7 @@ func (e *Endpoint) Tick() {
 		}
 		e.sender.abandonBacklogs()
 		e.sender.dispatcher.abandonRevoked()
+		e.port.log.PollAll()
 	}
 	if now := e.port.Clock.Now(); now-e.reclaimedAt >= reclaimInterval {
 		e.reclaimedAt = now
@@ -77,6 +86,7 @@ func (e *Endpoint) Tick() {
 	}
 	e.sender.runs.announceRun()
 	e.port.timers.Tick()
+	e.port.log.Tick()
 }
 
 func (e *Endpoint) isRevoked() bool { return e.port.keyring.IsRevoked(e.port.Self.ID) }
@@ -225,8 +235,8 @@ func (e *Endpoint) handleDatagram(origin mesh.Peer, payload []byte) {
 	}
 	reader := wire.NewReader(payload)
 	switch kind := reader.Byte(); kind {
-	case kindDeliver, kindFlood:
-		if e.receiver.handleEnvelope(replyTarget{origin.ID, kind == kindFlood}, reader.Rest()) != nil {
+	case kindDeliver:
+		if e.receiver.handleEnvelope(replyTarget{id: origin.ID}, reader.Rest()) != nil {
 			reader.Fail()
 		}
 	case kindProgress:

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/protocol/allhands"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
 )
 
@@ -142,9 +143,15 @@ func TestChannelMessageIsStoredOnceAndOutlivesItsSender(t *testing.T) {
 			progress := s.getStatus(id)
 			require.Equal(t, Stored, progress.State)
 			require.Equal(t, []mesh.NodeID{mesh.HandheldID(5)}, progress.Undelivered)
-			holders := s.listHolders(id)
-			require.Len(t, holders, 2)
-			require.Less(t, len(s.drones[holders[0]].copies.Get(id.String()).Body), len(body)+500)
+			if holders := s.listHolders(id); recipients != nil {
+				require.Len(t, holders, 2)
+				require.Less(t, len(s.drones[holders[0]].copies.Get(id.String()).Body), len(body)+500)
+			} else {
+				require.Empty(t, holders)
+				entry, err := s.drones[3].Store.Get(allhands.GetStoreKey(allhands.ID(id)))
+				require.NoError(t, err)
+				require.Less(t, len(entry), len(body)+500)
+			}
 
 			s.handhelds[0].Crash()
 			s.drones[progress.Drones[0].Index()].Crash()
@@ -155,17 +162,6 @@ func TestChannelMessageIsStoredOnceAndOutlivesItsSender(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestHandheldThatMissedAFloodGetsAUnicastBeforeTheCustodiansStart(t *testing.T) {
-	s := newSwarm(t, 1, 2, 3)
-	s.Filter = func(datagram harness.Datagram) bool {
-		return getKind(datagram) != kindFlood || datagram.Destination != mesh.HandheldID(2)
-	}
-	id := s.sendText(0, "all hands")
-	s.Run(floodRepairDelay + 100*time.Millisecond)
-	require.Equal(t, Delivered, s.getStatus(id).State)
-	require.Equal(t, uint64(1), s.handhelds[0].Environment.Counters["message_transmissions"])
 }
 
 func TestUrgentMessageEscalatesItsStreamPastCongestion(t *testing.T) {
@@ -193,7 +189,7 @@ func TestSingleDroneRelaysWithoutAcknowledging(t *testing.T) {
 }
 
 func TestTamperedEnvelopeIsNotDelivered(t *testing.T) {
-	for _, recipients := range [][]int{{1}, {1, 2}, nil} {
+	for _, recipients := range [][]int{{1}, {1, 2}} {
 		s := newSwarm(t, 1, 2, 3)
 		var original harness.Datagram
 		s.Filter = func(datagram harness.Datagram) bool {

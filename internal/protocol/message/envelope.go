@@ -33,7 +33,7 @@ type envelope struct {
 	isMayday bool
 	// audience holds, in the form of appendRanges, the recipients of a message to all hands or to more than maxSealedSlots, and is otherwise empty.
 	audience  []byte
-	isUnicast bool // it has an audience, but its sender does not flood it
+	isUnicast bool // it has an audience, but is not to all hands; only the signature depends on it
 	// predecessor applies to the recipients in audience that have no slot.
 	predecessor ID
 	slots       []slot // ascending by recipient
@@ -53,8 +53,6 @@ type slot struct {
 
 func (e *envelope) hasAudience() bool { return len(e.audience) > 0 }
 
-func (e *envelope) isAllHands() bool { return e.hasAudience() && !e.isUnicast }
-
 // listRecipients returns them in ascending order.
 func (e *envelope) listRecipients() (recipients []mesh.NodeID) {
 	if e.hasAudience() {
@@ -64,6 +62,16 @@ func (e *envelope) listRecipients() (recipients []mesh.NodeID) {
 		recipients = append(recipients, own.recipient)
 	}
 	return recipients
+}
+
+func (e *envelope) isAddressedTo(recipient mesh.NodeID) (isAddressed bool) {
+	if !e.hasAudience() {
+		return slices.ContainsFunc(e.slots, func(own slot) bool { return own.recipient == recipient })
+	}
+	visitRanges(wire.NewReader(e.audience), func(start mesh.NodeID, length int) {
+		isAddressed = isAddressed || start <= recipient && int(recipient-start) < length
+	})
+	return isAddressed
 }
 
 // getSlot returns the slot that applies to one of the recipients.
@@ -136,9 +144,8 @@ func readEnvelope(reader *wire.Reader) *envelope {
 	if flags&envelopeHasSpans != 0 {
 		e.starts = new(readSpanStarts(reader, id.Sequence))
 	}
-	audience := readRanges(reader)
-	if len(audience) > 0 {
-		e.audience, e.predecessor = appendRanges(nil, audience), readPredecessor(reader, e.id)
+	if e.audience = readEncodedRanges(reader); e.hasAudience() {
+		e.predecessor = readPredecessor(reader, e.id)
 	}
 	slotCount := reader.Size()
 	if !e.hasAudience() && (slotCount == 0 || slotCount > maxSealedSlots) {

@@ -14,8 +14,6 @@ import (
 const (
 	// partnerDelay plus two timeouts is how long the second custodian waits for the first one's receipt.
 	partnerDelay = 700 * time.Millisecond
-	// spreadPerRecipient spreads the first transmissions of an all-hands message over time.
-	spreadPerRecipient = time.Millisecond
 	// progressInterval limits the reports about a partly delivered message.
 	progressInterval = 250 * time.Millisecond
 )
@@ -56,13 +54,10 @@ func (c *Custodian) holdMessage(added *custody.Copy, e *envelope) {
 	if h.provenance = (provenance{createdBy: c.Clock.Now()}); added.IsRecovered() {
 		h.provenance, h.firstPartner = c.getRecoveredProvenance(), added.GetPartner()
 	}
-	firstDueAt := c.Clock.Now() + h.getDelay()
+	dueAt := c.Clock.Now() + h.getDelay()
 	for index, recipient := range recipients {
-		t, dueAt := &heldTask{e.newTask(recipient), h, index}, firstDueAt
-		t.isBackup, t.isFlooded = !added.IsPrimary(), e.isAllHands()
-		if t.isFlooded {
-			dueAt += c.drawDelay(time.Duration(len(recipients)) * spreadPerRecipient)
-		}
+		t := &heldTask{e.newTask(recipient), h, index}
+		t.isBackup = !added.IsPrimary()
 		c.dispatcher.addTask(&t.task, t, dueAt)
 		h.tasks = append(h.tasks, t)
 	}
@@ -83,13 +78,10 @@ func (h *heldMessage) countDeliveries(delta int) {
 	}
 }
 
-// getDelay returns how long this drone leaves the delivery to its partner, and an all-hands message to its sender.
+// getDelay returns how long this drone leaves the delivery to its partner.
 func (h *heldMessage) getDelay() (delay time.Duration) {
 	if !h.copy.IsPrimary() {
 		delay = partnerDelay + 2*h.custodian.dispatcher.getTimeout()
-	}
-	if h.isAllHands() {
-		delay = maxRetryInterval + 5*delay
 	}
 	return delay
 }

@@ -1,7 +1,6 @@
 package message
 
 import (
-	"fmt"
 	"runtime"
 	"testing"
 	"time"
@@ -9,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
-	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/identity"
+	"github.com/vuhara/swarmnet/internal/protocol/custody"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
 )
 
@@ -30,48 +29,49 @@ func newLargeMissionSwarm(t *testing.T, enrolledCount, runningCount int) *swarm 
 	})
 }
 
-func TestAllHandsMessagesThatOneHandheldLacksTakeLittleQuotaAndMemory(t *testing.T) {
-	const enrolledCount, messageCount = 2500, 90
+func TestAllHandsMessagesThatThousandsLackAreStoredAndTakeLittleQuotaAndMemory(t *testing.T) {
+	const enrolledCount, messageCount = 2500, 300
 	s := newLargeMissionSwarm(t, enrolledCount, 1)
-	delivered := wire.NewBitmap(enrolledCount - 1)
-	for index := 1; index < enrolledCount-1; index++ {
-		delivered.Add(index)
-	}
 	var initialBytes int
 	for index := range messageCount {
 		id := s.sendText(0, "all hands")
 		s.waitForState(id, Stored)
-		s.handhelds[0].sender.handleProgress(mesh.DroneID(0), report{id: id, delivered: delivered})
-		for _, drone := range s.drones {
-			drone.handleProgress(id.Sender.ID, report{id: id, delivered: delivered})
-		}
 		if index == messageCount/3 {
 			initialBytes = measureHeapBytes()
 		}
 	}
-	// The sum of the sender, both custodians and their virtual disks.
+	// The sum of the sender, both drones and their virtual disks.
 	require.Less(t, (measureHeapBytes()-initialBytes)/(messageCount*2/3), 20_000, "heap bytes per message")
 	require.Equal(t, messageCount, s.handhelds[0].GetOpenCount())
-	require.Equal(t, messageCount, s.handhelds[0].outbox.deliveryCount)
+	require.Zero(t, s.handhelds[0].outbox.deliveryCount+s.handhelds[0].sender.dispatcher.destinations.Len())
+}
+
+func listIndices(start, end int) (indices []int) {
+	for index := start; index < end; index++ {
+		indices = append(indices, index)
+	}
+	return indices
 }
 
 func TestCustodianRefusesChannelMessagesBeyondItsOpenDeliveries(t *testing.T) {
 	const enrolledCount = 2500
+	team := listIndices(1, enrolledCount)
 	s := newLargeMissionSwarm(t, enrolledCount, 3)
 	for number := range maxCustodyDeliveries / (enrolledCount - 1) {
-		s.waitForState(s.sendText(number%2, "all hands"), Stored)
+		s.waitForState(s.sendText(number%2, "team", team...), Stored)
 	}
-	refused := s.sendText(1, "all hands")
+	refused := s.sendText(1, "team", team...)
 	s.Run(time.Second)
 	require.Equal(t, Queued, s.getStatus(refused).State)
 	require.Contains(t, s.getStatus(refused).Detail, "open deliveries")
 	s.waitForState(s.sendText(0, "direct", 0), Delivered)
-	s.waitForState(s.sendText(2, "all hands"), Stored)
-	s.waitForState(s.sendMayday(0), Stored)
+	s.waitForState(s.sendText(2, "team", team...), Stored)
+	s.waitForState(s.sendMayday(0, team...), Stored)
 }
 
 func TestNewSendersAndUrgentMessagesStayWithinTheBoundsOfOpenDeliveries(t *testing.T) {
 	const enrolledCount = 2500
+	team := buildRequest("team", listIndices(1, enrolledCount)...).Recipients
 	for _, load := range []struct {
 		isUrgent                                    bool
 		senderCount, messageCount, maxDeliveryCount int
@@ -80,17 +80,14 @@ func TestNewSendersAndUrgentMessagesStayWithinTheBoundsOfOpenDeliveries(t *testi
 		{true, 8, 180, maxCustodyDeliveries * 3 / 2},
 		{true, 230, 230, maxCustodyDeliveries * 2},
 	} {
-		s := newLargeMissionSwarm(t, enrolledCount, 4)
+		drone := newLargeMissionSwarm(t, enrolledCount, 0).drones[0]
 		for number := range load.messageCount {
-			request := buildRequest("all hands")
-			request.Urgent, request.SenderPhone = load.isUrgent, fmt.Sprint("phone ", number%load.senderCount)
-			s.sendRequest(number%len(s.handhelds), request)
-			s.Run(20 * time.Millisecond)
+			id := ID{mesh.Peer{ID: mesh.HandheldID(0), Incarnation: mesh.Incarnation(number % load.senderCount)}, uint64(1 + number)}
+			e := &envelope{id: id, urgent: load.isUrgent, audience: appendRanges(nil, team), isUnicast: true}
+			drone.takeCustody(e, &custody.Item{Protocol: mesh.ProtocolMessage, ID: id.String(), Origin: id.Sender.ID, Body: e.appendTo(nil), IsUrgent: load.isUrgent}, 0)
 		}
-		for _, drone := range s.drones {
-			require.LessOrEqual(t, drone.deliveryCount, load.maxDeliveryCount, "load %+v", load)
-			require.Greater(t, drone.deliveryCount, load.maxDeliveryCount-enrolledCount, "load %+v", load)
-		}
+		require.LessOrEqual(t, drone.deliveryCount, load.maxDeliveryCount, "load %+v", load)
+		require.Greater(t, drone.deliveryCount, load.maxDeliveryCount-enrolledCount, "load %+v", load)
 	}
 }
 

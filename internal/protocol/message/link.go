@@ -34,9 +34,6 @@ func (s *sender) addLink(m *outgoing, index int) {
 	dueAt := s.Clock.Now()
 	switch {
 	case l.recipient == s.Self.ID:
-	case m.isAllHands():
-		l.isFlooded = true
-		dueAt += floodRepairDelay + s.getPath().timeout - minPathTimeout + s.drawDelay(time.Duration(len(m.recipients))*spreadPerRecipient)
 	case !m.Urgent || m.isContentLost:
 		l.isBackup, dueAt = true, mesh.Never
 	}
@@ -55,21 +52,26 @@ func (s *sender) resumeBackups(m *outgoing) {
 func (l *link) getStreamKey() streamKey { return streamKey{l.message.lane, l.recipient} }
 
 func (l *link) getPredecessor() ID {
-	if l.previous == nil {
-		return ID{}
+	var predecessor ID
+	if l.previous != nil {
+		predecessor = l.previous.id
 	}
-	return l.previous.id
+	if earlier := l.message.findLogPredecessor(l.recipient); earlier != nil && earlier.id.Sequence > predecessor.Sequence {
+		return earlier.id
+	}
+	return predecessor
 }
 
 func (l *link) getEnvelope() *envelope { return l.sender.getEnvelope(l.message) }
 
-// getOffer is stale once a drone may have the message.
-func (l *link) getOffer() offer {
-	m, s := l.message, l.sender
+func (l *link) getOffer() offer { return l.sender.getOffer(l.message) }
+
+// getOffer is stale once a drone may have m.
+func (s *sender) getOffer(m *outgoing) offer {
 	if m.run.Nonce != s.Run.Nonce {
 		return s.getRecoveredProvenance().buildOffer(s.Clock, true)
 	}
-	return provenance{m.queuedAt, true}.buildOffer(s.Clock, m.custodian != 0)
+	return provenance{m.queuedAt, true}.buildOffer(s.Clock, m.custodian != 0 || m.isAllHands())
 }
 
 // finish applies the receipt of l. A revocation ends the whole stream.
@@ -102,7 +104,8 @@ func (s *sender) removeLink(l *link) {
 		delete(s.tails, key)
 		s.resumeBacklog(key)
 	}
-	s.scheduleReport(&m.progressTimer, len(m.links))
+	s.advanceFollowers(m)
+	s.scheduleReport(&m.progressTimer, m.countUndelivered())
 }
 
 // handleVerdicts takes the replies of a recipient that neither are receipts nor can be served.
@@ -153,7 +156,7 @@ func (s *sender) handleLostContentRequest(l *link) {
 
 // listPredecessors returns the messages that directly precede m in a stream and are still Queued.
 func (m *outgoing) listPredecessors() []*outgoing {
-	return m.listQueued(func(l *link) *link { return l.previous })
+	return m.appendLogPredecessors(m.listQueued(func(l *link) *link { return l.previous }))
 }
 
 // listSuccessors returns the Queued messages that directly follow m in a stream.
@@ -177,12 +180,21 @@ func (s *sender) getEnvelope(m *outgoing) *envelope {
 	}
 	e, predecessors := &envelope{id: m.id, urgent: m.isUrgent, isMayday: m.isMayday()}, make([]ID, len(m.recipients))
 	var common *outgoing // the predecessor of the recipients that get no slot
-	for _, l := range m.links {
-		predecessors[l.index] = l.getPredecessor()
-		if m.hasAudience() && predecessors[l.index].Sequence > e.predecessor.Sequence && l.previous.message.hasAudience() {
-			common, e.predecessor = l.previous.message, l.previous.id
+	addPredecessor := func(index int, earlier *outgoing) {
+		if earlier.id.Sequence > predecessors[index].Sequence {
+			predecessors[index] = earlier.id
+		}
+		// The drones know who has an all-hands message, so only that can be common to the recipients of another.
+		if m.hasAudience() && earlier.id.Sequence > e.predecessor.Sequence && earlier.hasAudience() && (earlier.isAllHands() || !m.isAllHands()) {
+			common, e.predecessor = earlier, earlier.id
 		}
 	}
+	for _, l := range m.links {
+		if predecessors[l.index] = l.getPredecessor(); l.previous != nil {
+			addPredecessor(l.index, l.previous.message)
+		}
+	}
+	m.visitLogPredecessors(addPredecessor)
 	if m.hasAudience() {
 		e.audience, e.isUnicast = appendRanges(nil, m.recipients), !m.isAllHands()
 	}

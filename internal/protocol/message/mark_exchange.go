@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/protocol/allhands"
 )
 
 // A mark query goes out within markQueryDelay if the recipient has restarted, because it may have lost its disk.
@@ -90,17 +91,12 @@ func (p *port) floodMarkQuery(queries []summary) {
 }
 
 func (p *port) floodSummaries(kind byte, summaries []summary) (isSent bool) {
-	isSent = p.network.FloodDrones(mesh.ProtocolMessage, mesh.ClassMessage, appendSummaries(p.beginDatagram(kind), summaries))
-	p.floodReservedUntil = p.Clock.Now()
-	if !isSent && p.hasCoverage() {
-		p.floodReservedUntil += max(checkInterval, 2*p.path.timeout) + minProbeInterval
-	}
-	return isSent
+	return p.network.FloodDrones(mesh.ProtocolMessage, mesh.ClassMessage, appendSummaries(p.beginDatagram(kind), summaries))
 }
 
 // findPredecessor returns the predecessor of e for recipient, or the zero ID if that is known to be delivered.
 func (t *markTable) findPredecessor(e *envelope, recipient mesh.NodeID) ID {
-	if predecessor := e.getSlot(recipient).predecessor; !t.isDelivered(predecessor, recipient) {
+	if predecessor := e.getSlot(recipient).predecessor; !t.isDelivered(predecessor, recipient) && !t.log.IsDelivered(allhands.ID(predecessor), recipient) {
 		return predecessor
 	}
 	return ID{}

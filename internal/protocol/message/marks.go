@@ -7,6 +7,7 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/wire"
+	"github.com/vuhara/swarmnet/internal/protocol/allhands"
 	"github.com/vuhara/swarmnet/internal/store"
 )
 
@@ -47,6 +48,7 @@ func (s streamID) getPageNumber() uint64 {
 // per mark take over ten times the memory. See journal/state-growth.md.
 type markTable struct {
 	store       store.Store
+	log         *allhands.Log // which has the receipts of all-hands messages
 	pages       [markPageCount][]byte
 	pageLengths [markPageCount]uint8 // in marks
 	// oldestNumbers is a tournament tree with its root at index 1. Leaf markPageCount+i is the number of

@@ -64,7 +64,7 @@ const repeatLanePrefix = "\x00"
 
 func (m *outgoing) isRepeat() bool { return strings.HasPrefix(m.lane, repeatLanePrefix) }
 
-func (m *outgoing) isAllHands() bool { return m.Channel == AllHands && !m.isRepeat() }
+func (m *outgoing) isAllHands() bool { return m.Channel == AllHands }
 
 // hasAudience reports whether the envelope of m is sealed once for all recipients.
 func (m *outgoing) hasAudience() bool { return m.isAllHands() || len(m.recipients) > maxSealedSlots }

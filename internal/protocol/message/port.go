@@ -6,6 +6,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/identity"
+	"github.com/vuhara/swarmnet/internal/protocol/allhands"
 )
 
 const (
@@ -19,9 +20,8 @@ const (
 
 // Network is the part of the routing layer that this package uses.
 type Network interface {
-	mesh.Network
-	// Flood sends payload to every other node, and FloodDrones to every other drone, with best effort.
-	Flood(protocol mesh.Protocol, class mesh.Class, payload []byte) bool
+	allhands.Network
+	// FloodDrones sends payload to every other drone, with best effort.
 	FloodDrones(protocol mesh.Protocol, class mesh.Class, payload []byte) bool
 	// ObserveReachable registers a callback for a node that is reachable again after an absence.
 	ObserveReachable(observer func(mesh.NodeID))
@@ -37,8 +37,7 @@ type port struct {
 	buffer          wire.Buffer
 	path            pathEstimate
 	revocationCount int
-	// floodReservedUntil keeps all-hands messages from taking the flood token that a refused query needs for its retry.
-	floodReservedUntil time.Duration
+	log             *allhands.Endpoint // nil on a drone
 }
 
 // pathEstimate describes a path of several hops from this node, by its own links to drones.
@@ -50,7 +49,7 @@ type pathEstimate struct {
 
 func newPort(environment *mesh.Environment, network Network, keyring *identity.Keyring) *port {
 	path := pathEstimate{mesh.Link{BytesPerSecond: 1e6}, minPathTimeout, environment.Clock.Now()}
-	return &port{Environment: environment, timers: mesh.NewTimers(environment), network: network, keyring: keyring, path: path, floodReservedUntil: environment.Clock.Now()}
+	return &port{Environment: environment, timers: mesh.NewTimers(environment), network: network, keyring: keyring, path: path}
 }
 
 func (p *port) getPath() *pathEstimate {

@@ -62,7 +62,7 @@ func (t *destination) probeIfDue(due []*task) {
 	}
 	rank, spacing := probeBackup, minProbeInterval
 	for _, current := range due {
-		if current.hasPriority() && !current.isBackup {
+		if current.isUrgent && !current.isBackup {
 			rank = probeUrgent
 		} else if !current.isBackup {
 			rank = min(rank, probeResponsible)

@@ -121,7 +121,7 @@ func (b *outbox) isOverDeliveryShare(m *outgoing, used usage, recipientCount int
 	} else if m.Urgent {
 		limit += limit / 2
 	}
-	return recipientCount > 1 && b.deliveryCount+recipientCount > limit && used.messageCount >= max(minShareCount, maxOpenDeliveries/64/recipientCount)
+	return !m.isAllHands() && recipientCount > 1 && b.deliveryCount+recipientCount > limit && used.messageCount >= max(minShareCount, maxOpenDeliveries/64/recipientCount)
 }
 
 // getStreamUsage includes the messages that are still Pending.
@@ -142,7 +142,9 @@ func (q *quota) chargeQuota(m *outgoing, sign int) {
 }
 
 func (q *quota) chargeRecipient(m *outgoing, index, sign int) {
-	q.deliveryCount += sign
+	if !m.isAllHands() { // which has no task for each recipient
+		q.deliveryCount += sign
+	}
 	if m.isContentLost {
 		chargeAccount(q.byLostStream, streamKey{m.lane, m.recipients[index]}, m, sign)
 	}

@@ -2,6 +2,7 @@ package message
 
 import (
 	"math"
+	"slices"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/wire"
@@ -21,19 +22,40 @@ func appendRanges(buffer wire.Buffer, ids []mesh.NodeID) wire.Buffer {
 	return append(buffer.Size(runCount), runs...)
 }
 
-// readRanges rejects sets of more than identity.MaxDeviceCount IDs.
-func readRanges(reader *wire.Reader) (ids []mesh.NodeID) {
-	end := int64(mesh.HandheldID(0))
+// visitRanges calls visit with the first ID and the length of each run. It rejects sets of more than identity.MaxDeviceCount IDs.
+func visitRanges(reader *wire.Reader, visit func(start mesh.NodeID, length int)) {
+	end, idCount := int64(mesh.HandheldID(0)), 0
 	for range reader.Size() {
-		start, length := end+int64(reader.Size()), reader.Count(identity.MaxDeviceCount-len(ids))
-		end = start + int64(length)
+		start, length := end+int64(reader.Size()), reader.Count(identity.MaxDeviceCount-idCount)
+		end, idCount = start+int64(length), idCount+length
 		if length == 0 || end > math.MaxInt32 {
 			reader.Fail()
-			return nil
+			return
 		}
-		for id := start; id < end; id++ {
-			ids = append(ids, mesh.NodeID(id))
+		visit(mesh.NodeID(start), length)
+	}
+}
+
+func readRanges(reader *wire.Reader) (ids []mesh.NodeID) {
+	visitRanges(reader, func(start mesh.NodeID, length int) {
+		ids = slices.Grow(ids, length)
+		for offset := range mesh.NodeID(length) {
+			ids = append(ids, start+offset)
 		}
+	})
+	if reader.Err() != nil {
+		return nil
 	}
 	return ids
+}
+
+// readEncodedRanges returns the bytes that readRanges would read, or nil for an empty set. Each recipient of an all-hands
+// message thus avoids a list of all the others.
+func readEncodedRanges(reader *wire.Reader) []byte {
+	start, isEmpty := *reader, true
+	visitRanges(reader, func(mesh.NodeID, int) { isEmpty = false })
+	if isEmpty || reader.Err() != nil {
+		return nil
+	}
+	return start.Raw(start.GetRemainingBytes() - reader.GetRemainingBytes())
 }

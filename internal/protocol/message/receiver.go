@@ -8,12 +8,10 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/ordered"
 	"github.com/vuhara/swarmnet/internal/base/timer"
 	"github.com/vuhara/swarmnet/internal/base/wire"
+	"github.com/vuhara/swarmnet/internal/protocol/allhands"
 	"github.com/vuhara/swarmnet/internal/protocol/duplicate"
 	"github.com/vuhara/swarmnet/internal/store"
 )
-
-// floodReceiptSpread spreads the receipts of an all-hands message, which converge on one handheld.
-const floodReceiptSpread = 1500 * time.Millisecond
 
 // receiver authenticates incoming messages, orders them, drops duplicates and sends receipts.
 type receiver struct {
@@ -44,17 +42,26 @@ func (r *receiver) handleEnvelope(origin replyTarget, data []byte) error {
 	if reader.More() {
 		offered = readOffer(reader)
 	}
-	if reader.Err() != nil || !containsID(e.listRecipients(), r.Self.ID) || !origin.id.IsDrone() && origin.id != e.id.Sender.ID {
+	if reader.Err() != nil {
+		return wire.ErrMalformed
+	}
+	return r.takeEnvelope(origin, e, offered, false)
+}
+
+// takeEnvelope takes a message. isPredecessorDelivered is a drone's word that a disk of this handheld has had envelope.predecessor.
+func (r *receiver) takeEnvelope(origin replyTarget, e *envelope, offered offer, isPredecessorDelivered bool) error {
+	if !e.isAddressedTo(r.Self.ID) || !origin.id.IsDrone() && origin.id != e.id.Sender.ID {
 		return wire.ErrMalformed
 	}
 	own := e.getSlot(r.Self.ID)
 	described := summary{recipient: r.Self.ID, id: e.id, predecessor: own.predecessor, isUrgent: e.urgent, isMayday: e.isMayday, offer: offered}
+	if isPredecessorDelivered && own.predecessor == e.predecessor {
+		described.predecessor = ID{}
+	}
 	r.completeRequest(e.id, origin.id)
 	if r.inbox.contains(e.id) {
 		r.Counters["message_duplicates"]++
-		if !origin.isFlood {
-			r.sendReceipt(origin, described)
-		}
+		r.sendReceipt(origin, described)
 		return nil
 	}
 	plaintext, err := r.unsealEnvelope(e, own)
@@ -251,9 +258,8 @@ func (r *receiver) sendReceipt(target replyTarget, described summary) {
 	receipt := buildReceipt(described.getStream(), taken)
 	receipt.isUrgent = described.isUrgent
 	r.inbox.callWhenDurable(func() {
-		if target.isFlood {
-			receipt.isUrgent = false
-			r.timers.ScheduleAfter(&timer.Timer{Fire: func() { r.queueReply(target.id, receipt) }}, r.drawDelay(floodReceiptSpread))
+		if target.isLog {
+			r.log.Acknowledge(target.id, allhands.ID(described.id))
 		} else {
 			r.queueReply(target.id, receipt)
 		}

@@ -56,8 +56,8 @@ func (a *arrival) recordOffer(offered offer, holder mesh.NodeID, now time.Durati
 
 // replyTarget is a holder that is owed a receipt.
 type replyTarget struct {
-	id      mesh.NodeID
-	isFlood bool
+	id    mesh.NodeID
+	isLog bool // the drone delivers from the all-hands log
 }
 
 // reorderBuffer holds the arrivals of each ID.Sender, ascending by sequence number. A predecessor always has

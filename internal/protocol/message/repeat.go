@@ -16,6 +16,8 @@ const (
 	// A recipient is far behind when it lacks more of a stream than maxLagBytes, or than the sender's link carries in maxLagAirtime.
 	maxLagBytes   = 256 << 10
 	maxLagAirtime = 100 * time.Millisecond
+	// lateRepeatDelay is when the present recipients of a mayday have sent their receipts.
+	lateRepeatDelay = 2 * time.Second
 	// refusalLifetime is how long a refusal counts. It exceeds the time between two attempts.
 	refusalLifetime = 2 * maxRetryInterval
 	// maxStallCount checks in a row count as a refusal, because the sender is not told of a refusal by its custodian's partner.
@@ -141,6 +143,9 @@ func (s *sender) sendLateRepeat(m *outgoing, onRejected func()) {
 		if !m.delivered.Has(index) && recipient != s.Self.ID && !containsID(m.repeatRecipients, recipient) {
 			recipients = append(recipients, recipient)
 		}
+	}
+	if m.isAllHands() && len(s.outbox.byLostStream) == 0 {
+		recipients = subtractIDs(recipients, subtractIDs(m.recipients, m.listWaitingRecipients())) // the log delivers it to the others
 	}
 	if len(recipients) == 0 {
 		return

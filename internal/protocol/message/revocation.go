@@ -90,7 +90,7 @@ func (s *sender) abandonStream(tail *link) {
 		m := l.message
 		s.outbox.beginChange(m)
 		m.revoked, m.revokedCount = slices.Sorted(slices.Values(append(m.revoked, l.recipient))), m.revokedCount+1
-		m.isCustodyUnavailable = m.isCustodyUnavailable || len(m.links) == 1
+		m.isCustodyUnavailable = m.isCustodyUnavailable || m.countUndelivered() == 1
 		s.removeLink(l)
 	}
 }

@@ -8,9 +8,6 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/timer"
 )
 
-// floodRepairDelay is when the recipients of an all-hands message with no receipt get a unicast.
-const floodRepairDelay = floodReceiptSpread + 500*time.Millisecond
-
 // transmission is the sender's volatile state of an open message.
 type transmission struct {
 	links    []*link // of the undelivered recipients, ascending
@@ -19,8 +16,7 @@ type transmission struct {
 	envelope *envelope
 	submission
 	receiptQuery
-	floodCount    int
-	floodTimer    timer.Timer
+	logState
 	progressTimer timer.Timer
 	repeatTimer   timer.Timer
 }
@@ -38,6 +34,7 @@ type sender struct {
 	uplink          uplink
 	directory       directoryQuery
 	tails           map[streamKey]*link
+	logTails        map[string]*outgoing // the latest open all-hands message of each lane
 	buildNotice     NoticeBuilder
 	buildLossNotice NoticeBuilder
 	buildRepeatBody RepeatBuilder
@@ -45,12 +42,18 @@ type sender struct {
 }
 
 func newSender(p *port, box *outbox, received *inbox) *sender {
-	s := &sender{port: p, outbox: box, inbox: received, receiptFloodAt: p.Clock.Now(), tails: map[streamKey]*link{}, buildNotice: buildNoNotice, buildLossNotice: buildNoNotice}
+	s := &sender{port: p, outbox: box, inbox: received, receiptFloodAt: p.Clock.Now(), tails: map[streamKey]*link{}, logTails: map[string]*outgoing{}, buildNotice: buildNoNotice, buildLossNotice: buildNoNotice}
 	s.dispatcher = &dispatcher{port: p, isReachable: s.directory.isReachable, onProbe: s.queryCustodian, onProbeSkipped: s.queryDirectory, onRevoked: s.settleRevoked}
 	s.uplink.timer.Fire, s.uplink.refusedUntil, s.directory.nextAt = s.submitWaiting, p.Clock.Now(), p.Clock.Now()
 	s.uplink.ordinary.window, s.uplink.urgent.window = newWindow(p), newWindow(p)
 	s.runs = runAnnouncer{port: p, store: box.store, answeredAt: mesh.Never}
 	s.buildRepeatBody = getOriginalBody
+	return s
+}
+
+// startRecovered transmits the messages of earlier runs.
+func (s *sender) startRecovered() {
+	box := s.outbox
 	for _, m := range box.open.All() {
 		if m.isRepeatable {
 			m.BuildRepeatBody = func(ID) []byte { return s.buildRepeatBody(box.getStatus(m)) }
@@ -64,7 +67,6 @@ func newSender(p *port, box *outbox, received *inbox) *sender {
 	for key := range box.backlogs.All() {
 		s.resumeBacklog(key)
 	}
-	return s
 }
 
 func (s *sender) handleWritten(m *outgoing) {
@@ -85,43 +87,30 @@ func (s *sender) handleWritten(m *outgoing) {
 func (s *sender) startMessage(m *outgoing) {
 	m.isUrgent, m.queuedAt, m.isCustodyUnavailable = m.Urgent, s.Clock.Now(), len(m.recipients) == 0
 	m.progressTimer.Fire, m.submitTimer.Fire = func() { s.reportProgress(m) }, func() { s.handleSubmitTimer(m) }
+	if m.isAllHands() {
+		s.publishMessage(m)
+	}
 	for index := range m.recipients {
-		if !m.delivered.Has(index) {
+		if !m.delivered.Has(index) && s.needsLink(m, index) {
 			s.addLink(m, index)
 		}
 	}
-	if len(m.links) == 0 {
+	s.followPredecessors(m)
+	if m.countUndelivered() == 0 {
 		s.timers.ScheduleAfter(&m.progressTimer, 0)
 	}
 	if m.state != Queued {
 		s.resumeBackups(m)
 		return
 	}
-	if m.isAllHands() && len(m.recipients) > 0 {
-		m.floodTimer.Fire = func() { s.floodMessage(m) }
-		s.timers.ScheduleAfter(&m.floodTimer, 0)
-	}
 	if m.BuildRepeatBody != nil {
 		m.repeatTimer.Fire = func() { s.repeatIfRefused(m) }
-		s.timers.ScheduleAfter(&m.repeatTimer, floodRepairDelay)
+		s.timers.ScheduleAfter(&m.repeatTimer, lateRepeatDelay)
 	}
 	if m.Urgent {
 		s.escalatePredecessors(m)
 	}
 	s.advanceSubmission(m)
-}
-
-// floodMessage broadcasts an all-hands message: twice if it is urgent, and up to three times while no receipt has come.
-func (s *sender) floodMessage(m *outgoing) {
-	if m.floodCount == 3 || len(m.links) < len(m.recipients) && (!m.Urgent || m.floodCount == 2) {
-		return
-	}
-	canFlood := m.isRepeatable || s.Clock.Now() >= s.floodReservedUntil
-	if canFlood && s.network.Flood(mesh.ProtocolMessage, selectClass(m.Urgent), s.getEnvelope(m).appendTo(s.beginDatagram(kindFlood))) {
-		s.Counters["message_floods"]++
-		m.floodCount++
-	}
-	s.timers.ScheduleAfter(&m.floodTimer, minProbeInterval)
 }
 
 // findOpen returns the transmitted, unfinished message id, or nil.
@@ -153,25 +142,18 @@ func (s *sender) markStored(m *outgoing) {
 	s.Counters["message_acknowledged"]++
 	s.outbox.beginChange(m)
 	m.state, m.drones, m.detail = Stored, m.heldBy, ""
-	if !m.isAllHands() {
-		m.envelope = nil // a backlog would otherwise take twice the memory
-	}
+	m.envelope = nil // a backlog would otherwise take twice the memory
 	s.outbox.saveProgress(m)
 	s.advanceSuccessors(m)
-	s.scheduleReport(&m.progressTimer, len(m.links))
+	s.advanceFollowers(m)
+	s.scheduleReport(&m.progressTimer, m.countUndelivered())
 }
 
 // reportProgress saves new receipts, and finishes a delivered message unless its acknowledgement
 // is still expected.
 func (s *sender) reportProgress(m *outgoing) {
-	if m.isAllHands() && m.state == Stored {
-		// The receipts of a flood come to the sender, so the custodians learn of them here.
-		for _, drone := range m.drones {
-			s.sendReport(drone, false, report{id: m.id, delivered: m.delivered})
-		}
-	}
 	switch {
-	case len(m.links) > 0:
+	case m.countUndelivered() > 0:
 		s.outbox.saveProgress(m)
 	case m.state == Stored || m.isCustodyUnavailable || s.Clock.Now()-m.queuedAt > max(time.Second, 4*s.getPath().timeout):
 		// Custody for a backlog that is already delivered would only prolong the congestion.
@@ -186,9 +168,9 @@ func (s *sender) stopTransmission(m *outgoing) {
 		l.cancel()
 	}
 	s.setSubmissionState(m, submissionBlocked)
-	s.timers.Cancel(&m.floodTimer)
+	s.withdrawMessage(m)
 	s.timers.Cancel(&m.progressTimer)
-	m.transmission = transmission{}
+	m.transmission = transmission{logState: logState{earlierInLog: m.earlierInLog}}
 }
 
 func (s *sender) finishMessage(m *outgoing) {

@@ -185,7 +185,7 @@ func TestRecentStoredMessageOfANewDiskWaitsForAnOldOne(t *testing.T) {
 	}
 }
 
-func TestPushOfARestartedSenderToALostDiskIsFlagged(t *testing.T) {
+func TestRestartedSenderSendsALostDiskNoAllHandsMessageAgain(t *testing.T) {
 	s := newSwarm(t, 1, 2, 2)
 	s.Isolate(mesh.HandheldID(1))
 	s.waitForState(s.sendText(0, "to all hands"), Stored)
@@ -196,7 +196,8 @@ func TestPushOfARestartedSenderToALostDiskIsFlagged(t *testing.T) {
 	s.Run(time.Minute)
 	s.restartHandheld(0, nil)
 	s.waitUntilIdle()
-	require.Equal(t, []string{"to all hands (maybe_repeat)"}, s.readBodies(1))
+	require.Empty(t, s.readBodies(1))
+	require.Equal(t, Delivered, s.listSent(0)[0].State)
 }
 
 // The only drone in reach has no receipt. It has seen the run of the lost disk.
@@ -300,10 +301,6 @@ func (n *rateLimitedNetwork) takeToken() bool {
 	}
 	n.nextFloodAt = n.swarm.Now() + time.Second
 	return true
-}
-
-func (n *rateLimitedNetwork) Flood(protocol mesh.Protocol, class mesh.Class, payload []byte) bool {
-	return n.takeToken() && n.floodingNetwork.Flood(protocol, class, payload)
 }
 
 func (n *rateLimitedNetwork) FloodDrones(protocol mesh.Protocol, class mesh.Class, payload []byte) bool {

@@ -14,6 +14,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/identity"
 	"github.com/vuhara/swarmnet/internal/net/transfer"
+	"github.com/vuhara/swarmnet/internal/protocol/allhands"
 	"github.com/vuhara/swarmnet/internal/protocol/custody"
 	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
@@ -35,7 +36,8 @@ type swarm struct {
 type testDrone struct {
 	*harness.Node
 	*Custodian
-	copies *custody.Manager
+	copies   *custody.Manager
+	allHands *allhands.Log
 }
 
 type testHandheld struct {
@@ -51,14 +53,21 @@ type floodingNetwork struct {
 	swarm *swarm
 }
 
-func (n floodingNetwork) Flood(protocol mesh.Protocol, class mesh.Class, payload []byte) bool {
-	for index := range n.swarm.handhelds {
-		if id := mesh.HandheldID(index); id != n.self {
-			n.Send(id, protocol, class, payload)
+// AppendAnchored makes the linked drone with the lowest ID the anchor of a handheld.
+func (n floodingNetwork) AppendAnchored(handhelds []mesh.Peer) []mesh.Peer {
+	for _, handheld := range n.swarm.handhelds {
+		if links := handheld.Network.GetDroneLinks(); handheld.Process.IsRunning() && len(links) > 0 && links[0].Peer.ID == n.self {
+			handhelds = append(handhelds, handheld.Environment.Self)
 		}
 	}
-	return n.FloodDrones(protocol, class, payload)
+	return handhelds
 }
+
+func (n floodingNetwork) IsReachable(id mesh.NodeID) bool {
+	return unknownTopology{n.swarm}.IsReachable(id)
+}
+
+func (floodingNetwork) GetPartition(mesh.NodeID) mesh.NodeID { return 0 }
 
 func (n floodingNetwork) FloodDrones(protocol mesh.Protocol, class mesh.Class, payload []byte) bool {
 	for index := range n.swarm.drones {
@@ -110,14 +119,18 @@ func (s *swarm) startDrone(node *harness.Node) *testDrone {
 	copies := custody.NewManager(custody.Config{Environment: environment, Network: node.Network, Transfers: transfers, Store: node.Store, Tuning: s.custodyTuning})
 	keyring, err := s.mission.NewKeyring(environment.Self.ID)
 	require.NoError(s.t, err)
-	custodian := NewCustodian(CustodianConfig{Environment: environment, Keyring: keyring, Network: floodingNetwork{node.Network, environment.Self.ID, s},
+	log := allhands.NewLog(allhands.Config{
+		Environment: environment, Network: floodingNetwork{node.Network, environment.Self.ID, s}, Keyring: keyring, Store: node.Store, CapacityBytes: s.tuning.AllHandsLogBytes,
+	})
+	custodian := NewCustodian(CustodianConfig{Log: log, Environment: environment, Keyring: keyring, Network: floodingNetwork{node.Network, environment.Self.ID, s},
 		Topology: unknownTopology{s}, Navigator: unknownTopology{}, Custody: copies, Store: node.Store})
 	node.OnTick = func() {
 		transfers.Tick()
 		copies.Tick()
 		custodian.Tick()
+		log.Tick()
 	}
-	return &testDrone{node, custodian, copies}
+	return &testDrone{node, custodian, copies, log}
 }
 
 func (s *swarm) startHandheld(node *harness.Node) *testHandheld {
@@ -242,7 +255,7 @@ func (s *swarm) waitUntilIdle() {
 	s.Run(10 * time.Millisecond)
 	s.waitUntil("all stores are empty", func() bool {
 		return !slices.ContainsFunc(s.drones, func(d *testDrone) bool {
-			return d.Process.IsRunning() && d.copies.GetCopyCount()+d.GetHeldCount() > 0
+			return d.Process.IsRunning() && d.copies.GetCopyCount()+d.GetHeldCount()+d.allHands.GetEntryCount() > 0
 		}) && !slices.ContainsFunc(s.handhelds, func(h *testHandheld) bool { return h.Process.IsRunning() && h.GetOpenCount() > 0 })
 	})
 	for _, drone := range s.drones {
@@ -288,7 +301,7 @@ func getKind(datagram harness.Datagram) byte {
 
 // getEnvelopeID returns the ID of the message that datagram carries to a recipient, or the zero ID.
 func getEnvelopeID(datagram harness.Datagram) ID {
-	if kind := getKind(datagram); kind != kindDeliver && kind != kindFlood {
+	if kind := getKind(datagram); kind != kindDeliver {
 		return ID{}
 	}
 	e, _ := decodeEnvelope(datagram.Payload[1:])

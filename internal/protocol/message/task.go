@@ -29,7 +29,6 @@ type task struct {
 	isUrgent     bool
 	isMayday     bool
 	isBackup     bool // another node is responsible, so even the first attempt is repeated work
-	isFlooded    bool // an all-hands message, which is never escalated: that would cost a unicast to every handheld
 	id           ID
 	sizeBytes    int
 	attemptCount int
@@ -42,9 +41,6 @@ func (t *task) getSummary() summary {
 	return summary{recipient: t.recipient, id: t.id, predecessor: t.payload.getPredecessor(), sizeBytes: t.sizeBytes, isUrgent: t.isUrgent, isMayday: t.isMayday,
 		offer: t.payload.getOffer()}
 }
-
-// hasPriority reports whether the retries of t go before others.
-func (t *task) hasPriority() bool { return t.isUrgent && !t.isFlooded }
 
 func (t *task) setDueTime(dueAt time.Duration) {
 	t.dueAt = dueAt
@@ -65,7 +61,7 @@ func (t *task) takeResponsibility(delay time.Duration) {
 // escalatePriority makes t urgent, because an urgent message waits for it. A backup also starts to deliver, because
 // the responsible node may not know of the urgent message. The push window bounds what is sent twice.
 func (t *task) escalatePriority() {
-	if !t.isUrgent && !t.isFlooded {
+	if !t.isUrgent {
 		t.isUrgent, t.isBackup = true, true // isBackup makes takeResponsibility restart the attempts
 		t.takeResponsibility(0)
 	}
@@ -89,7 +85,7 @@ func (t *task) cancel() {
 }
 
 // deleteElement removes element, which is at or after start. It releases the memory of a slice that has
-// shrunk, because one absent handheld keeps an all-hands message open indefinitely.
+// shrunk, because one absent handheld keeps a message to a team open indefinitely.
 func deleteElement[T any](elements []*T, start int, element *T) []*T {
 	index := start + slices.Index(elements[start:], element)
 	copy(elements[1:], elements[:index]) // elements mostly leave from the front

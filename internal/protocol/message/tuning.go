@@ -20,6 +20,8 @@ type Tuning struct {
 	// either, the oldest entries that were read are deleted. If there are none, ordinary messages stay in custody.
 	InboxRetentionMessages int `yaml:"inbox_retention_messages"`
 	InboxRetentionBytes    int `yaml:"inbox_retention_bytes"`
+	// AllHandsLogBytes (default 64 MiB) limits a drone's log of the all-hands messages that a handheld still lacks.
+	AllHandsLogBytes int `yaml:"all_hands_log_bytes"`
 }
 
 // Validate returns an error if a limit is negative.
@@ -29,7 +31,7 @@ func (t Tuning) Validate() error {
 		value int
 	}{
 		{"max_outbox_messages", t.MaxOutboxMessages}, {"max_outbox_bytes", t.MaxOutboxBytes}, {"sent_retention_messages", t.SentRetentionMessages},
-		{"inbox_retention_messages", t.InboxRetentionMessages}, {"inbox_retention_bytes", t.InboxRetentionBytes},
+		{"inbox_retention_messages", t.InboxRetentionMessages}, {"inbox_retention_bytes", t.InboxRetentionBytes}, {"all_hands_log_bytes", t.AllHandsLogBytes},
 	} {
 		if field.value < 0 {
 			return fmt.Errorf("tuning.message.%s is %d: expected a positive number", field.key, field.value)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/timer"
+	"github.com/vuhara/swarmnet/internal/protocol/allhands"
 	"github.com/vuhara/swarmnet/internal/protocol/custody"
 )
 
@@ -89,7 +90,7 @@ func (s *sender) advanceSubmission(m *outgoing) {
 		s.startSubmitTimer(m)
 	case m.submissionState == submissionHeld && len(m.listPredecessors()) == 0:
 		s.markStored(m)
-	case m.submissionState != submissionBlocked:
+	case m.submissionState != submissionBlocked || m.isAllHands():
 	case s.canPipeline(m.listPredecessors()):
 		m.submissionState, m.queue = submissionWaiting, &s.uplink.ordinary
 		if m.isUrgent {
@@ -298,7 +299,7 @@ func (s *sender) deliverWithoutCustody(m *outgoing) {
 	for _, l := range m.links {
 		l.takeResponsibility(0)
 	}
-	if len(m.links) == 0 {
+	if m.countUndelivered() == 0 {
 		s.timers.ScheduleAfter(&m.progressTimer, 0)
 	}
 	for _, later := range m.listSuccessors() {
@@ -314,6 +315,7 @@ func (s *sender) escalatePredecessors(m *outgoing) {
 		}
 		earlier.isUrgent, earlier.envelope = true, nil
 		s.escalatePredecessors(earlier)
+		s.log.Escalate(allhands.ID(earlier.id))
 		// After a failure, its custodian may keep it as an ordinary copy that no partner takes.
 		isRetried := earlier.submissionState == submissionInFlight && earlier.failureCount > 0
 		if isRetried {

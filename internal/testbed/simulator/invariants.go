@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/protocol/allhands"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/store"
@@ -28,11 +29,14 @@ const (
 
 // FindCopies returns the live drones whose store holds an intact copy of item.
 func (s *Swarm) FindCopies(item string) (drones []mesh.NodeID) {
+	id, _ := message.ParseID(item) // no entry has the zero ID
 	for _, current := range s.drones {
 		if current.machine.process.IsDead() {
 			continue
 		}
 		if _, err := current.machine.log.Get(copyKeyPrefix + item); err == nil {
+			drones = append(drones, current.id)
+		} else if _, err := current.machine.log.Get(allhands.GetStoreKey(allhands.ID(id))); err == nil {
 			drones = append(drones, current.id)
 		}
 	}

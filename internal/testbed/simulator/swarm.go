@@ -324,7 +324,7 @@ func (s *Swarm) countOpenWork() (openCount, copyCount int) {
 	}
 	for _, current := range s.drones {
 		if !current.machine.process.IsDead() {
-			copyCount += current.drone.GetSnapshot().CopyCount
+			copyCount += current.drone.GetSnapshot().CopyCount + current.drone.AllHands.GetEntryCount()
 		}
 	}
 	return openCount, copyCount

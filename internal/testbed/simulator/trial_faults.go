@@ -52,6 +52,7 @@ var faultKinds = []faultKind{
 	{"unread_inbox", (*trial).stallReader},
 	{"message_backlog", (*trial).offerBacklog},
 	{"backup_and_restore", (*trial).restoreBackup},
+	{"all_hands_burst", (*trial).offerAllHandsBurst},
 	{"handheld_restart", func(t *trial) { t.crashNode(t.drawHandheld(), scenario.DiskSame) }},
 	{"handheld_disk_loss", func(t *trial) {
 		t.crashNode(t.drawHandheld(), drawChoice(t.random, scenario.DiskEmpty, scenario.DiskStale))

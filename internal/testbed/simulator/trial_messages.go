@@ -35,6 +35,21 @@ func (t *trial) offerBacklog() {
 	t.SendMessage(sender, message.Request{Recipients: audiences[0], Content: message.Content{Urgent: t.random.IntN(2) == 0}})
 }
 
+// offerAllHandsBurst interleaves direct and all-hands messages of every priority from one or several senders.
+func (t *trial) offerAllHandsBurst() {
+	senders := []mesh.NodeID{t.drawHandheld(), t.drawHandheld()}
+	for index := range 2 + t.random.IntN(20) {
+		body := fmt.Appendf(nil, "%0*d", 1+t.random.IntN(drawChoice(t.random, 100, message.MaxAllHandsBodyBytes)), index)
+		request := message.Request{Content: message.Content{Channel: message.AllHands, Body: body, Urgent: t.random.IntN(3) == 0}}
+		if t.random.IntN(3) == 0 {
+			request.Channel, request.Recipients = "", []mesh.NodeID{t.drawHandheld()}
+		}
+		if sender := drawChoice(t.random, senders...); t.IsRunning(sender) {
+			t.SendMessage(sender, request)
+		}
+	}
+}
+
 // switchHandheldOff keeps a handheld absent until the end of the last episode.
 func (t *trial) switchHandheldOff() {
 	t.setOffline(t.drawHandheld(), episodeCount*(maxFaultPeriod+RepairLimit))
@@ -128,7 +143,11 @@ func (t *trial) disturbCrossing() {
 		default:
 			sender := t.drawHandheld()
 			if t.IsRunning(sender) {
-				t.SendMessage(sender, message.Request{Recipients: []mesh.NodeID{t.drawHandheld(), t.drawHandheld()}, Content: message.Content{Urgent: t.random.IntN(4) == 0}})
+				request := message.Request{Recipients: []mesh.NodeID{t.drawHandheld(), t.drawHandheld()}, Content: message.Content{Urgent: t.random.IntN(4) == 0}}
+				if t.random.IntN(4) == 0 {
+					request.Channel, request.Recipients = message.AllHands, nil
+				}
+				t.SendMessage(sender, request)
 			}
 		}
 		t.Run(min(t.drawDuration(0, 2*time.Second), t.faultsEndAt-t.Now()))

@@ -1,0 +1,105 @@
+package allhands
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/base/timer"
+)
+
+// A drone pushes each new entry to its clients, the handhelds whose anchor it is. It only *offers* an entry that a client has
+// not acknowledged, or that is older than the client's arrival, because the client may have it from another drone.
+const (
+	// The passes of offers to one client are between these intervals apart. Each without a receipt doubles the interval.
+	minOfferInterval, maxOfferInterval = 500 * time.Millisecond, 8 * time.Second
+	// offersPerPage fill about one batch. The next page follows when the requested entries have been sent.
+	offersPerPage = 512
+)
+
+type client struct {
+	peer      mesh.Peer
+	arrivedAt time.Duration
+	remaining []*entry // of the present pass
+	interval  time.Duration
+	// hasProgress reports that a receipt has come since the last page.
+	hasProgress bool
+	timer       timer.Timer
+}
+
+func (l *Log) updateClients() {
+	l.anchored = l.network.AppendAnchored(l.anchored[:0])
+	for id, current := range l.clients.All() {
+		if !slices.Contains(l.anchored, current.peer) {
+			l.timers.Cancel(&current.timer)
+			l.clients.Delete(id)
+		}
+	}
+	for _, peer := range l.anchored {
+		if !l.clients.Has(peer.ID) {
+			added := &client{peer: peer, arrivedAt: l.environment.Clock.Now()}
+			added.timer.Fire = func() { l.offerPage(added) }
+			l.clients.Set(peer.ID, added)
+			if l.entries.Len() > 0 {
+				l.timers.ScheduleAfter(&added.timer, 0)
+			}
+		}
+	}
+}
+
+func (l *Log) pushToClients(e *entry) {
+	for id, current := range l.clients.All() {
+		if e.pending.Has(id) {
+			l.queueEntry(id, e, 0)
+			if len(current.remaining) == 0 {
+				current.interval = 0
+				l.timers.ScheduleWithin(&current.timer, 2*minOfferInterval)
+			}
+		}
+	}
+}
+
+// offerPage continues or begins a pass. A pass ends early if a page brought no receipt, as when the client's inbox is full.
+func (l *Log) offerPage(c *client) {
+	handheld, now := c.peer.ID, l.environment.Clock.Now()
+	if current := l.feeds.Get(handheld); current != nil && current.queues[queueRequestedUrgent].Len()+current.queues[queueOrdinary].Len() > 0 {
+		l.timers.ScheduleAfter(&c.timer, minOfferInterval)
+		return
+	}
+	isContinued := len(c.remaining) > 0
+	if c.hasProgress {
+		c.interval = 0
+	}
+	if isContinued && !c.hasProgress && c.remaining[0].Priority == PriorityOrdinary && l.environment.Random.IntN(2) == 0 {
+		c.remaining = nil // Half of such passes go on, because a later entry may be what the others wait for.
+	}
+	c.hasProgress = false
+	hasPending := isContinued
+	if !isContinued {
+		for _, e := range l.entries.All() {
+			// The receipt of a pushed entry needs up to one batch interval, a sync and a round trip.
+			if e.pending.Has(handheld) {
+				if hasPending = true; e.arrivedAt < c.arrivedAt || now-e.arrivedAt >= 2*minOfferInterval {
+					c.remaining = append(c.remaining, e)
+				}
+			}
+		}
+		slices.SortFunc(c.remaining, func(a, b *entry) int {
+			return cmp.Or(cmp.Compare(a.getRank(), b.getRank()), cmp.Compare(a.ID.Sequence, b.ID.Sequence))
+		})
+	}
+	page := c.remaining[:min(len(c.remaining), offersPerPage)]
+	for _, e := range page {
+		if !e.isDeleted && e.pending.Has(handheld) {
+			l.environment.Counters["all_hands_offers"]++
+			l.sendRecord(handheld, mesh.ClassRepair, &record{kind: kindOffer, flags: selectFlag(e.isUrgent(), flagUrgent), Entry: e.Entry})
+		}
+	}
+	if c.remaining = c.remaining[len(page):]; len(c.remaining) > 0 {
+		l.timers.ScheduleAfter(&c.timer, minOfferInterval)
+	} else if c.remaining = nil; hasPending {
+		c.interval = min(max(2*c.interval, minOfferInterval), maxOfferInterval)
+		l.timers.ScheduleAfter(&c.timer, c.interval)
+	}
+}

@@ -1,0 +1,139 @@
+package allhands
+
+import (
+	"slices"
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/base/ordered"
+	"github.com/vuhara/swarmnet/internal/base/timer"
+)
+
+const (
+	// A peer gets an entry at once if it has had none for one interval, and otherwise a batch when that has passed. The
+	// interval is batchSpacing times the number of such peers, which bounds the datagrams of a drone's mesh radio and of
+	// its access radio. A drone's has a lower limit, because a flood waits for it on every hop.
+	batchSpacing                                    = 10 * time.Millisecond
+	maxDroneBatchInterval, maxHandheldBatchInterval = 50 * time.Millisecond, 400 * time.Millisecond
+	// maxBacklogBytes bounds what a feed leaves in the link's queue of one class, where no mayday can overtake it.
+	maxBacklogBytes = 2 * maxBatchBytes
+	// maxCoveredLoss is the packet loss up to which a drone promises its neighbors that it floods over a link.
+	maxCoveredLoss = 0.2
+)
+
+// The queues of a feed, in descending priority.
+const (
+	queueUrgent          = iota
+	queueRequestedUrgent // which a drone that catches up may ask for by the thousand
+	queueOrdinary
+	queueCount
+)
+
+// feed sends entries to one drone or handheld, as fast as its link takes them. It exists while it has any, and for one interval more.
+type feed struct {
+	peer   mesh.NodeID
+	queues [queueCount]ordered.Map[*entry, recordFlags]
+	timer  timer.Timer
+}
+
+// floodEntry queues e for every neighboring drone. When its turn comes, it is skipped for those that others cover.
+func (l *Log) floodEntry(e *entry, covered []mesh.NodeID, flags recordFlags) {
+	e.addCovered(covered)
+	for _, neighbor := range l.listNeighbors() {
+		if !slices.Contains(covered, neighbor) {
+			l.queueEntry(neighbor, e, flags)
+		}
+	}
+}
+
+func (l *Log) listNeighbors() (drones []mesh.NodeID) {
+	links := l.network.GetDroneLinks()
+	for index := range links {
+		drones = append(drones, links[index].Peer.ID)
+	}
+	return drones
+}
+
+// sendCovered tells neighbor which drones get this one's floods, so that it need not forward to them.
+func (l *Log) sendCovered(neighbor mesh.NodeID, class mesh.Class) {
+	header, links := record{kind: kindCovered}, l.network.GetDroneLinks()
+	for index := range links {
+		if link := &links[index]; !link.IsSuspect && !link.IsBusy && link.Loss <= maxCoveredLoss {
+			header.covered = append(header.covered, link.Peer.ID)
+		}
+	}
+	l.sendRecord(neighbor, class, &header)
+}
+
+func (l *Log) queueEntry(peer mesh.NodeID, e *entry, flags recordFlags) {
+	current := l.feeds.Get(peer)
+	if current == nil {
+		current = &feed{peer: peer}
+		current.timer.Fire = func() { l.serveFeed(current) }
+		l.feeds.Set(peer, current)
+		l.timers.ScheduleAfter(&current.timer, 0)
+	} else if flags.has(flagRequested) {
+		l.timers.ScheduleWithin(&current.timer, 0) // the requests come in batches
+	}
+	queue := &current.queues[queueOrdinary]
+	if isUrgent := selectClass(&e.Entry) == mesh.ClassUrgent; isUrgent && flags.has(flagRequested) {
+		queue = &current.queues[queueRequestedUrgent]
+	} else if isUrgent {
+		queue = &current.queues[queueUrgent]
+	}
+	queue.Set(e, queue.Get(e)|flags)
+}
+
+func (f *feed) countEntries() (count int) {
+	for index := range f.queues {
+		count += f.queues[index].Len()
+	}
+	return count
+}
+
+// serveFeed sends one batch. A feed whose link has broken is dropped: setsync, or the handheld's next anchor, repairs that.
+func (l *Log) serveFeed(f *feed) {
+	if _, isLinked := l.network.GetLink(f.peer); !isLinked || f.countEntries() == 0 {
+		l.feeds.Delete(f.peer)
+		return
+	}
+	for index, class := range [queueCount]mesh.Class{queueUrgent: mesh.ClassUrgent, queueRequestedUrgent: mesh.ClassRepair, queueOrdinary: mesh.ClassMessage} {
+		if f.queues[index].Len() > 0 {
+			l.serveQueue(f.peer, &f.queues[index], class)
+			l.batcher.flushBatches()
+		}
+	}
+	switch {
+	case f.countEntries() > 0:
+		l.timers.ScheduleAfter(&f.timer, mesh.TickInterval)
+	case f.peer.IsDrone():
+		l.timers.ScheduleAfter(&f.timer, min(time.Duration(len(l.network.GetDroneLinks()))*batchSpacing, maxDroneBatchInterval))
+	default:
+		l.timers.ScheduleAfter(&f.timer, min(time.Duration(l.clients.Len())*batchSpacing, maxHandheldBatchInterval))
+	}
+}
+
+func (l *Log) serveQueue(peer mesh.NodeID, queue *ordered.Map[*entry, recordFlags], class mesh.Class) {
+	backlogBytes, hasHeader := l.network.GetBacklog(peer, class), false
+	for e, flags := range queue.All() {
+		if backlogBytes >= maxBacklogBytes {
+			return
+		}
+		queue.Delete(e)
+		switch {
+		case e.isDeleted:
+		case peer.IsHandheld() && e.pending.Has(peer):
+			l.environment.Counters["all_hands_deliveries"]++
+			flags |= selectFlag(l.IsDelivered(e.Predecessor, peer), flagPredecessorDelivered)
+			backlogBytes += l.sendRecord(peer, class, &record{kind: kindDelivery, flags: flags, Entry: e.Entry, age: l.getAge(e)})
+		case peer.IsDrone() && (flags != 0 || !slices.Contains(e.covered, peer)):
+			if !hasHeader {
+				l.sendCovered(peer, class)
+			}
+			hasHeader = true
+			l.environment.Counters["all_hands_forwards"]++
+			flags |= selectFlag(e.isDurable, flagDurable) | selectFlag(e.isCollecting(), flagCollecting)
+			backlogBytes += l.sendRecord(peer, class, &record{kind: kindEntry, flags: flags, Entry: e.Entry, age: l.getAge(e), pending: e.pending})
+		}
+	}
+}

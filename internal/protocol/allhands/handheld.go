@@ -1,0 +1,101 @@
+package allhands
+
+import (
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/base/timer"
+)
+
+// receiptDelay lets the receipts of one batch, which may take two syncs, share a datagram.
+const receiptDelay = 30 * time.Millisecond
+
+// Delivery is an entry as a recipient gets it.
+type Delivery struct {
+	// Data is valid only during the call.
+	Data []byte
+	Age  Age
+	// IsPredecessorDelivered is the drone's word that a disk of this handheld has had Entry.Predecessor.
+	IsPredecessorDelivered bool
+}
+
+// Inbox is the owner of a handheld's received messages.
+type Inbox interface {
+	// HandleDelivery takes an entry. The inbox authenticates it, and
+	// calls Endpoint.Acknowledge once it is synced.
+	HandleDelivery(drone mesh.NodeID, delivery Delivery)
+	// HandleOffer reports whether the inbox needs the data of the entry id. If it has the entry, it calls Endpoint.Acknowledge.
+	HandleOffer(drone mesh.NodeID, id ID, isUrgent bool) (isNeeded bool)
+}
+
+// Outbox is the owner of a handheld's sent messages.
+type Outbox interface {
+	// BuildEntry returns the published entry id, and the recipients whose receipt is not known.
+	BuildEntry(id ID) (Entry, Age, Recipients)
+	// HandleState takes a drone's pending recipients of the published entry id, and reports whether they show a new
+	// receipt. If drones is not zero, both have synced the entry.
+	HandleState(id ID, pending Recipients, drones [2]mesh.NodeID) (isChanged bool)
+	// ChooseDrone returns the best linked drone. After failures it avoids previous.
+	ChooseDrone(previous mesh.NodeID, failureCount int) mesh.NodeID
+}
+
+// EndpointConfig holds the dependencies of an Endpoint.
+type EndpointConfig struct {
+	Environment *mesh.Environment
+	Network     Network
+	Inbox       Inbox
+	Outbox      Outbox
+}
+
+// Endpoint is a handheld's side of the log. It stores nothing. All its methods run on the event loop.
+type Endpoint struct {
+	config     EndpointConfig
+	timers     mesh.Timers
+	batcher    batcher
+	flushTimer timer.Timer
+	publisher
+}
+
+// NewEndpoint returns an Endpoint. Its owner passes the datagrams of mesh.ProtocolAllHands to HandleDatagram.
+func NewEndpoint(config EndpointConfig) *Endpoint {
+	e := &Endpoint{config: config, timers: mesh.NewTimers(config.Environment), batcher: batcher{environment: config.Environment, network: config.Network}}
+	e.flushTimer.Fire, e.publishTimer.Fire, e.partitionTimer.Fire = e.batcher.flushBatches, e.sendDue, e.checkPartitions
+	now := config.Environment.Clock.Now()
+	e.nextPollAt, e.paidUntil = now, [priorityCount]time.Duration{now, now, now}
+	return e
+}
+
+// Tick sends what is due.
+func (e *Endpoint) Tick() { e.timers.Tick() }
+
+func (e *Endpoint) sendRecord(drone mesh.NodeID, class mesh.Class, r *record, maxDelay time.Duration) (sizeBytes int) {
+	e.timers.ScheduleWithin(&e.flushTimer, maxDelay)
+	return e.batcher.addRecord(drone, class, r)
+}
+
+// Acknowledge sends drone the receipt of the entry id, which must be synced in the inbox.
+func (e *Endpoint) Acknowledge(drone mesh.NodeID, id ID) {
+	e.sendRecord(drone, mesh.ClassMessage, &record{kind: kindReceipt, Entry: Entry{ID: id}}, receiptDelay)
+}
+
+// HandleDatagram is a mesh.Handler.
+func (e *Endpoint) HandleDatagram(origin mesh.Peer, payload []byte) {
+	drone := origin.ID
+	e.batcher.readRecords(payload, func(r *record) bool {
+		switch {
+		case !drone.IsDrone():
+			return false
+		case r.kind == kindDelivery:
+			e.config.Inbox.HandleDelivery(drone, Delivery{r.Data, r.age, r.flags.has(flagPredecessorDelivered)})
+		case r.kind == kindOffer:
+			if e.config.Inbox.HandleOffer(drone, r.ID, r.flags.has(flagUrgent)) {
+				e.sendRecord(drone, mesh.ClassRepair, &record{kind: kindRequest, Entry: r.Entry}, 0)
+			}
+		case r.kind == kindState:
+			e.handleState(drone, r)
+		default:
+			return false
+		}
+		return true
+	})
+}

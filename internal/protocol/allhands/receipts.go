@@ -1,0 +1,218 @@
+package allhands
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/base/ordered"
+	"github.com/vuhara/swarmnet/internal/base/timer"
+)
+
+// The flood of an entry defines a tree, whose root is the drone that took it from its sender. During the *collection*,
+// each drone reports its merged receipts to its parent, and the root to the sender. The root then floods the result once.
+// A later receipt goes to the sender directly, and to the other drones through setsync.
+const (
+	// reportInterval is the least time between two reports of a drone, each of which covers all its entries.
+	reportInterval = 200 * time.Millisecond
+	// The root ends the collection after settleDelay without a new receipt, or after half of collectionTimeout.
+	settleDelay = 1500 * time.Millisecond
+	// collectionTimeout ends the collection on a drone that has missed the root's flood.
+	collectionTimeout = 16 * time.Second
+)
+
+// collection is the state of an entry's first receipts.
+type collection struct {
+	parent    mesh.NodeID // the sender at the root; 0 once the collection has ended
+	changedAt time.Duration
+	covered   []mesh.NodeID // the drones that get the entry from others
+}
+
+func (c *collection) isCollecting() bool { return c.parent != 0 }
+
+func (c *collection) addCovered(drones []mesh.NodeID) {
+	for _, drone := range drones {
+		if c.isCollecting() && !slices.Contains(c.covered, drone) {
+			c.covered = append(c.covered, drone)
+		}
+	}
+}
+
+// collector holds the reports that a drone has yet to send.
+type collector struct {
+	collecting  ordered.Map[ID, *entry]
+	reports     ordered.Map[ID, mesh.NodeID] // to whom
+	floods      ordered.Map[ID, *stateFlood]
+	reportTimer timer.Timer
+}
+
+type stateFlood struct {
+	covered []mesh.NodeID
+	flags   recordFlags
+}
+
+func (l *Log) startCollection(e *entry, parent mesh.NodeID) {
+	e.parent, e.changedAt = parent, e.arrivedAt
+	l.collecting.Set(e.ID, e)
+}
+
+func (l *Log) endCollection(e *entry) {
+	e.collection = collection{}
+	l.collecting.Delete(e.ID)
+	if !e.isDeleted {
+		l.outdated.Set(e.ID, e)
+	}
+}
+
+func (l *Log) endDueCollections() {
+	now := l.environment.Clock.Now()
+	for _, e := range l.collecting.All() {
+		switch age := now - e.arrivedAt; {
+		case e.isDeleted || age >= collectionTimeout:
+			l.endCollection(e)
+		case e.parent.IsHandheld() && (now-e.changedAt >= settleDelay || age >= collectionTimeout/2):
+			l.endCollection(e)
+			l.floodState(e.ID, nil, flagFlooded)
+		}
+	}
+}
+
+func (l *Log) handleReceipt(recipient mesh.NodeID, id ID) {
+	if e := l.entries.Get(id); e != nil && e.pending.remove(recipient) {
+		l.environment.Counters["all_hands_receipts"]++
+		l.queueReport(id)
+		l.recordChange(e)
+	}
+	if current := l.clients.Get(recipient); current != nil {
+		current.hasProgress = true
+	}
+}
+
+// mergePending applies another node's pending recipients, and reports whether that has changed this drone's.
+func (l *Log) mergePending(id ID, pending Recipients) (isChanged bool) {
+	e := l.entries.Get(id)
+	if e == nil {
+		own, isKnown := l.findPending(id)
+		if isKnown && own.intersect(pending) {
+			pending = own
+		} else if isKnown || !l.isComplete(pending) {
+			return false
+		}
+		l.addTombstone(id, pending)
+		return true
+	}
+	if !e.pending.intersect(pending) {
+		return false
+	}
+	// A parent that has lost these receipts gets them again. A sender whose report was lost gets it from its anchor.
+	if e.parent.IsHandheld() || l.clients.Has(id.Sender.ID) && !e.isCollecting() {
+		l.queueReport(id)
+	}
+	l.recordChange(e)
+	return true
+}
+
+func (l *Log) recordChange(e *entry) {
+	e.changedAt = l.environment.Clock.Now()
+	if !e.isCollecting() {
+		l.outdated.Set(e.ID, e)
+	}
+	l.deleteIfComplete(e)
+}
+
+func (l *Log) deleteIfComplete(e *entry) {
+	if !l.isComplete(e.pending) {
+		return
+	}
+	l.removeEntry(e)
+	l.addTombstone(e.ID, e.pending)
+	// No further receipt can follow, so this flood happens once on each drone.
+	l.floodState(e.ID, nil, flagFlooded)
+}
+
+// handleState merges a drone's state of an entry. It requests an entry that this drone lacks, and answers an outdated state.
+func (l *Log) handleState(origin mesh.NodeID, r *record, covered []mesh.NodeID) {
+	if r.flags.has(flagUnknown) {
+		return
+	}
+	e := l.entries.Get(r.ID)
+	if e != nil && r.flags.has(flagConfirmation) && origin != l.environment.Self.ID {
+		e.partner = origin
+		l.sendConfirmations(e)
+	}
+	if r.flags.has(flagFlooded) {
+		endsCollection := e != nil && e.isCollecting()
+		if endsCollection {
+			l.endCollection(e)
+		}
+		if l.mergePending(r.ID, r.pending) || endsCollection || l.floods.Has(r.ID) {
+			l.floodState(r.ID, covered, flagFlooded)
+		}
+	} else if r.flags.has(flagCollecting) {
+		if e != nil && !isSubset(e.pending, r.pending) {
+			l.queueReport(r.ID)
+		}
+		l.mergePending(r.ID, r.pending)
+	} else {
+		l.mergePending(r.ID, r.pending)
+		own, isKnown := l.findPending(r.ID)
+		if isKnown && !bytes.Equal(own, r.pending) && (e == nil || !e.isCollecting()) || isKnown && e == nil && r.flags.has(flagDurable) {
+			l.sendState(origin, mesh.ClassMessage, r.ID, 0)
+		}
+	}
+	if r.flags.has(flagDurable) {
+		l.requestIfMissing(origin, r.ID)
+	}
+}
+
+func isSubset(a, b Recipients) bool {
+	common := Recipients(bytes.Clone(a))
+	return !common.intersect(b)
+}
+
+// queueReport arranges that the parent learns the pending recipients of the entry id, or the sender after the collection.
+func (l *Log) queueReport(id ID) {
+	destination := id.Sender.ID
+	if e := l.entries.Get(id); e != nil && e.isCollecting() {
+		destination = e.parent
+	}
+	l.reports.Set(id, destination)
+	l.timers.ScheduleWithin(&l.reportTimer, reportInterval)
+}
+
+// floodState arranges that the neighbors other than covered learn the state of the entry id.
+func (l *Log) floodState(id ID, covered []mesh.NodeID, flags recordFlags) {
+	flood := l.floods.Get(id)
+	if flood == nil {
+		flood = &stateFlood{}
+		l.floods.Set(id, flood)
+	}
+	flood.covered, flood.flags = append(flood.covered, covered...), flood.flags|flags
+	l.timers.ScheduleWithin(&l.reportTimer, reportInterval)
+}
+
+func (l *Log) sendReports() {
+	for id, destination := range l.reports.All() {
+		l.reports.Delete(id)
+		if l.network.IsReachable(destination) {
+			l.sendState(destination, mesh.ClassMessage, id, flagCollecting)
+		}
+	}
+	if l.floods.Len() == 0 {
+		return
+	}
+	for _, neighbor := range l.listNeighbors() {
+		hasHeader := false
+		for id, flood := range l.floods.All() {
+			if !slices.Contains(flood.covered, neighbor) {
+				if !hasHeader {
+					l.sendCovered(neighbor, mesh.ClassMessage)
+				}
+				hasHeader = true
+				l.sendState(neighbor, mesh.ClassMessage, id, flood.flags)
+			}
+		}
+	}
+	l.floods = ordered.Map[ID, *stateFlood]{}
+}

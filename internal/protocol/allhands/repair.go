@@ -1,0 +1,165 @@
+package allhands
+
+import (
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/base/ordered"
+	"github.com/vuhara/swarmnet/internal/protocol/setsync"
+)
+
+// A drone compares its log with each neighbor until the two have been equal, and again when its own has changed. Both sides do
+// so, and thus every difference has a drone that starts a comparison. Equal logs exchange nothing with a known neighbor.
+const (
+	// A drone starts one comparison per syncInterval. Over a new link, as that of a ferry or a restarted drone, and while
+	// it drains, it may start one per promptSyncInterval.
+	syncInterval, promptSyncInterval = 2 * time.Second, 250 * time.Millisecond
+	// maxPromptCount bounds the prompt comparisons over one link, whose logs stay different if a disk is full.
+	maxPromptCount = 3
+	// supplierTimeout is how long a drone waits for requested entries before it requests them from another neighbor.
+	supplierTimeout = 500 * time.Millisecond
+	// maxSyncPeers bounds repair.peers. An evicted neighbor costs one more comparison.
+	maxSyncPeers = 1024
+)
+
+// syncPeer is the result of the comparisons with one incarnation of a drone.
+type syncPeer struct {
+	equalVersion  uint64 // the itemsVersion at which the logs were last equal
+	startVersion  uint64 // the same at the start of the running comparison
+	startedAt     time.Duration
+	promptCount   int // of the prompt comparisons that are left
+	hasDifference bool
+}
+
+type repair struct {
+	syncer       *setsync.Syncer
+	peers        ordered.Map[mesh.Peer, *syncPeer]
+	running      ordered.Map[mesh.NodeID, *syncPeer]
+	lastSyncAt   time.Duration
+	drainVersion uint64 // the itemsVersion before Drain
+	// A drone requests entries from one supplier at a time, or a new drone would get the log from every neighbor.
+	supplier      mesh.NodeID
+	supplierUntil time.Duration
+}
+
+func (l *Log) newSyncer() *setsync.Syncer {
+	l.lastSyncAt = l.environment.Clock.Now() - syncInterval
+	return setsync.NewSyncer(setsync.Config{
+		Environment: l.environment, Timeout: promptSyncInterval, OnDifference: l.handleDifference, OnDone: l.handleSyncDone, OnEqual: l.recordEqual,
+		GetSet: func(mesh.NodeID, string) *setsync.Set {
+			l.saveOutdated()
+			return l.items.Set
+		},
+		IsBusy: func(peer mesh.NodeID) bool {
+			return l.network.GetBacklog(peer, mesh.ClassRepair) >= maxBacklogBytes+maxBatchBytes
+		},
+		Send: func(peer mesh.NodeID, packet []byte) {
+			l.sendRecord(peer, mesh.ClassRepair, &record{kind: kindSync, Entry: Entry{Data: packet}})
+		},
+	})
+}
+
+func (l *Log) getSyncPeer(peer mesh.Peer) *syncPeer {
+	known := l.peers.Get(peer)
+	if known == nil {
+		known = &syncPeer{startedAt: l.environment.Clock.Now() - time.Hour, promptCount: maxPromptCount}
+		l.peers.Set(peer, known)
+		l.peers.Trim(maxSyncPeers, nil)
+	}
+	return known
+}
+
+// startDueSync starts a comparison with the neighbor that has had none for longest.
+func (l *Log) startDueSync() {
+	now := l.environment.Clock.Now()
+	if now-l.lastSyncAt < promptSyncInterval {
+		return
+	}
+	var selected *syncPeer
+	var selectedID mesh.NodeID
+	links := l.network.GetDroneLinks()
+	for index := range links {
+		link := &links[index]
+		known := l.getSyncPeer(link.Peer)
+		if link.UpTime > known.startedAt {
+			known.promptCount = maxPromptCount
+		}
+		isDue := (known.promptCount > 0 || l.isDraining || now-l.lastSyncAt >= syncInterval) && known.equalVersion != l.itemsVersion && !l.running.Has(link.Peer.ID) && !link.IsSuspect
+		if isDue && (selected == nil || known.startedAt < selected.startedAt) {
+			selected, selectedID = known, link.Peer.ID
+		}
+	}
+	if selected != nil {
+		l.environment.Counters["all_hands_syncs"]++
+		selected.startVersion, selected.startedAt, selected.hasDifference, l.lastSyncAt = l.itemsVersion, now, false, now
+		selected.promptCount = max(selected.promptCount-1, 0)
+		l.running.Set(selectedID, selected)
+		l.syncer.Start(selectedID, "")
+	}
+}
+
+// handleDifference sends this drone's state of each differing entry, which the peer answers with a request or a newer
+// state. An entry that this drone lacks is requested.
+func (l *Log) handleDifference(peer mesh.NodeID, _ string, missing, surplus []setsync.Item) {
+	l.running.Get(peer).hasDifference = true
+	for _, item := range surplus {
+		if id, isValid := parseKey(item.ID); isValid {
+			l.sendState(peer, mesh.ClassRepair, id, 0)
+		}
+	}
+	for _, item := range missing {
+		if id, isValid := parseKey(item.ID); isValid && l.tombstones.Has(id) {
+			l.sendState(peer, mesh.ClassRepair, id, 0)
+		} else if isValid {
+			l.requestIfMissing(peer, id)
+		}
+	}
+}
+
+func (l *Log) handleSyncDone(peer mesh.NodeID, _ string, err error) {
+	known := l.running.Get(peer)
+	l.running.Delete(peer)
+	if err == nil && !known.hasDifference {
+		known.equalVersion, known.promptCount = known.startVersion, 0
+	}
+}
+
+// recordEqual saves this drone its own comparison with a neighbor whose request has shown an equal log.
+func (l *Log) recordEqual(peer mesh.NodeID, _ string) {
+	if link, isLinked := l.network.GetLink(peer); isLinked {
+		known := l.getSyncPeer(link.Peer)
+		known.equalVersion, known.promptCount, known.startedAt = l.itemsVersion, 0, l.environment.Clock.Now()
+	}
+}
+
+func (l *Log) requestIfMissing(holder mesh.NodeID, id ID) {
+	e := l.entries.Get(id)
+	if e != nil && e.isDurable || l.tombstones.Has(id) || !l.canReplicate() {
+		return
+	}
+	if l.supplier == 0 || l.environment.Clock.Now() >= l.supplierUntil {
+		l.supplier = holder
+		l.extendSupplier(holder)
+	}
+	if holder == l.supplier {
+		l.environment.Counters["all_hands_requests"]++
+		l.sendRecord(holder, mesh.ClassRepair, &record{kind: kindRequest, Entry: Entry{ID: id}})
+	}
+}
+
+func (l *Log) extendSupplier(holder mesh.NodeID) {
+	if holder == l.supplier {
+		l.supplierUntil = l.environment.Clock.Now() + supplierTimeout
+	}
+}
+
+// IsDrained reports whether two neighbors, or the only one, have had a log equal to this drone's since Drain.
+func (l *Log) IsDrained() bool {
+	links, equalCount := l.network.GetDroneLinks(), 0
+	for index := range links {
+		if known := l.peers.Get(links[index].Peer); known != nil && known.equalVersion > l.drainVersion {
+			equalCount++
+		}
+	}
+	return l.usedBytes == 0 || equalCount >= min(max(len(links), 1), 2)
+}

@@ -1,0 +1,253 @@
+package message
+
+import (
+	"slices"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/identity"
+	"github.com/vuhara/swarmnet/internal/protocol/allhands"
+)
+
+// An all-hands message goes into the drones' log instead of custody. Its sender keeps no link for a recipient, except for
+// itself and, if the message is urgent, for the command posts. Order still rests on predecessors: the predecessor for a
+// recipient is the later of the direct message and the all-hands message that it lacks. See docs/all-hands.md.
+
+// logState is the part of a transmission that concerns the all-hands log.
+type logState struct {
+	// earlierInLog and laterInLog form the list of the open all-hands messages of a lane.
+	earlierInLog, laterInLog *outgoing
+	// directPredecessors holds the last link of each stream at the start of an all-hands message, ascending by recipient.
+	directPredecessors []*link
+	// followers may have this message as a predecessor although no link of theirs names it.
+	followers []*outgoing
+}
+
+func (m *outgoing) getPriority() allhands.Priority {
+	switch {
+	case m.isMayday():
+		return allhands.PriorityMayday
+	case m.Urgent:
+		return allhands.PriorityUrgent
+	}
+	return allhands.PriorityOrdinary
+}
+
+// needsLink reports whether the sender itself delivers m to its recipient at index.
+func (s *sender) needsLink(m *outgoing, index int) bool {
+	if !m.isAllHands() || m.recipients[index] == s.Self.ID {
+		return true
+	}
+	certificate, _ := s.keyring.GetCertificate(m.recipients[index])
+	return m.Urgent && certificate.Role == identity.RoleCommandPost
+}
+
+func (m *outgoing) countUndelivered() (count int) {
+	if !m.isAllHands() {
+		return len(m.links)
+	}
+	for index := range m.recipients {
+		if !m.delivered.Has(index) {
+			count++
+		}
+	}
+	return count
+}
+
+// publishMessage gives the all-hands message m to the log. It precedes addLink.
+func (s *sender) publishMessage(m *outgoing) {
+	for index, recipient := range m.recipients {
+		tail := s.tails[streamKey{m.lane, recipient}]
+		if tail == nil || m.delivered.Has(index) {
+			continue
+		}
+		m.directPredecessors = append(m.directPredecessors, tail)
+		for earlier := tail; m.Urgent && earlier != nil && !earlier.isUrgent; earlier = earlier.previous {
+			earlier.escalatePriority()
+		}
+	}
+	if m.earlierInLog = s.logTails[m.lane]; m.earlierInLog != nil {
+		m.earlierInLog.laterInLog = m
+	}
+	s.logTails[m.lane] = m
+	if m.countUndelivered() > 0 {
+		s.log.Publish(allhands.ID(m.id), m.getPriority(), m.state == Stored)
+	}
+}
+
+// followPredecessors lets the predecessors of the new message m that its links do not name advance it.
+func (s *sender) followPredecessors(m *outgoing) {
+	if !m.isAllHands() {
+		m.earlierInLog = s.logTails[m.lane]
+	}
+	for _, earlier := range m.appendLogPredecessors(nil) {
+		earlier.followers = append(earlier.followers, m)
+	}
+}
+
+// withdrawMessage takes m out of the list of its lane. It keeps earlierInLog, through which direct messages reach that list.
+func (s *sender) withdrawMessage(m *outgoing) {
+	if !m.isAllHands() || m.laterInLog == nil && s.logTails[m.lane] != m {
+		return
+	}
+	s.log.Withdraw(allhands.ID(m.id))
+	if m.earlierInLog != nil {
+		m.earlierInLog.laterInLog = m.laterInLog
+		if m.earlierInLog.state == Queued {
+			m.earlierInLog.followers = append(m.earlierInLog.followers, m.followers...)
+		}
+	}
+	switch {
+	case m.laterInLog != nil:
+		m.laterInLog.earlierInLog = m.earlierInLog
+	case m.earlierInLog != nil:
+		s.logTails[m.lane] = m.earlierInLog
+	default:
+		delete(s.logTails, m.lane)
+	}
+}
+
+// findLogPredecessor returns the latest all-hands message before m that is addressed to recipient, if recipient lacks it.
+func (m *outgoing) findLogPredecessor(recipient mesh.NodeID) *outgoing {
+	for earlier := m.earlierInLog; earlier != nil; earlier = earlier.earlierInLog {
+		if index, isAddressed := slices.BinarySearch(earlier.recipients, recipient); isAddressed && earlier.delivered.Has(index) {
+			return nil
+		} else if isAddressed {
+			return earlier
+		}
+	}
+	return nil
+}
+
+func (l *link) isOpen() bool { return !l.message.delivered.Has(l.index) }
+
+// visitLogPredecessors calls visit for each recipient that lacks m, with each of its predecessors that no link of m names.
+func (m *outgoing) visitLogPredecessors(visit func(index int, earlier *outgoing)) {
+	if m.earlierInLog == nil && len(m.directPredecessors) == 0 {
+		return
+	}
+	direct := m.directPredecessors
+	for index, recipient := range m.recipients {
+		isDelivered := m.delivered.Has(index)
+		if len(direct) > 0 && direct[0].recipient == recipient {
+			if !isDelivered && direct[0].isOpen() {
+				visit(index, direct[0].message)
+			}
+			direct = direct[1:]
+		}
+		if earlier := m.findLogPredecessor(recipient); earlier != nil && !isDelivered {
+			visit(index, earlier)
+		}
+	}
+}
+
+// appendLogPredecessors appends those of the predecessors of visitLogPredecessors that are still Queued.
+func (m *outgoing) appendLogPredecessors(predecessors []*outgoing) []*outgoing {
+	m.visitLogPredecessors(func(_ int, earlier *outgoing) {
+		if earlier.state == Queued && !slices.Contains(predecessors, earlier) {
+			predecessors = append(predecessors, earlier)
+		}
+	})
+	return predecessors
+}
+
+// listWaitingRecipients returns the ascending recipients of the all-hands message m that lack a predecessor that is still Queued.
+func (m *outgoing) listWaitingRecipients() (recipients []mesh.NodeID) {
+	m.visitLogPredecessors(func(index int, earlier *outgoing) {
+		if earlier.state == Queued {
+			recipients = append(recipients, m.recipients[index])
+		}
+	})
+	return slices.Compact(recipients)
+}
+
+// advanceFollowers is called when m has been stored or has reached a recipient.
+func (s *sender) advanceFollowers(m *outgoing) {
+	m.followers = slices.DeleteFunc(m.followers, func(later *outgoing) bool { return later.state != Queued })
+	for _, later := range slices.Clone(m.followers) {
+		s.advanceSubmission(later)
+	}
+}
+
+// ChooseDrone implements allhands.Outbox.
+func (s *sender) ChooseDrone(previous mesh.NodeID, failureCount int) mesh.NodeID {
+	return s.chooseDrone(previous, failureCount)
+}
+
+// BuildEntry implements allhands.Outbox.
+func (s *sender) BuildEntry(id allhands.ID) (entry allhands.Entry, age allhands.Age, pending allhands.Recipients) {
+	m := s.findOpen(ID(id))
+	e := s.getEnvelope(m)
+	for index, recipient := range m.recipients {
+		if !m.delivered.Has(index) {
+			pending.Add(recipient)
+		}
+	}
+	offered := s.getOffer(m)
+	age = allhands.Age{Duration: offered.age, IsExact: offered.isAgeExact}
+	return allhands.Entry{ID: id, Priority: m.getPriority(), SentAt: m.sentAt, Predecessor: allhands.ID(e.predecessor), Data: e.appendTo(nil)}, age, pending
+}
+
+// HandleState implements allhands.Outbox. A revoked recipient is given up only here, when the drones have shown their receipts.
+func (s *sender) HandleState(id allhands.ID, pending allhands.Recipients, drones [2]mesh.NodeID) (isChanged bool) {
+	m := s.findOpen(ID(id))
+	if drones[0] != 0 && m.state == Queued {
+		m.submissionState, m.heldBy = submissionHeld, drones
+		s.advanceSubmission(m)
+	}
+	isComplete, hasRevocations := true, s.keyring.GetRevocationCount() > 0
+	for index, recipient := range m.recipients {
+		switch isPending := pending.Has(recipient); {
+		case m.delivered.Has(index):
+		case isPending && (!hasRevocations || !s.keyring.IsRevoked(recipient)):
+			isComplete = false
+		default:
+			isChanged = true
+			s.settleRecipient(m, index, !isPending)
+		}
+	}
+	m.isCustodyUnavailable = m.isCustodyUnavailable || isComplete && len(pending) > 0
+	if isChanged {
+		m.envelope = nil
+		s.advanceSubmission(m)
+		s.advanceFollowers(m)
+		s.scheduleReport(&m.progressTimer, m.countUndelivered())
+	}
+	return isChanged
+}
+
+// settleRecipient records that the recipient of m at index has sent a receipt to the log, or else was revoked.
+func (s *sender) settleRecipient(m *outgoing, index int, isDelivered bool) {
+	recipient := m.recipients[index]
+	if linkIndex := slices.IndexFunc(m.links, func(l *link) bool { return l.index == index }); linkIndex >= 0 {
+		m.links[linkIndex].finish(isDelivered)
+		return
+	}
+	if !isDelivered {
+		s.notifyAuthor(m, recipient)
+		s.outbox.beginChange(m)
+		m.revoked, m.revokedCount = slices.Sorted(slices.Values(append(m.revoked, recipient))), m.revokedCount+1
+	}
+	s.outbox.recordDelivery(m, index)
+	if s.outbox.backlogs.Len() > 0 {
+		s.resumeBacklog(streamKey{m.lane, recipient})
+	}
+}
+
+// HandleDelivery implements allhands.Inbox.
+func (r *receiver) HandleDelivery(drone mesh.NodeID, delivery allhands.Delivery) {
+	// Any drone may have delivered it, and this one may lack the receipt.
+	offered := offer{age: delivery.Age.Duration, isAgeExact: delivery.Age.IsExact, isStale: true}
+	if e, err := decodeEnvelope(delivery.Data); err != nil || r.takeEnvelope(replyTarget{id: drone, isLog: true}, e, offered, delivery.IsPredecessorDelivered) != nil {
+		r.Counters["message_malformed"]++
+	}
+}
+
+// HandleOffer implements allhands.Inbox.
+func (r *receiver) HandleOffer(drone mesh.NodeID, id allhands.ID, isUrgent bool) (isNeeded bool) {
+	if r.inbox.contains(ID(id)) {
+		r.sendReceipt(replyTarget{id: drone, isLog: true}, summary{recipient: r.Self.ID, id: ID(id)})
+		return false
+	}
+	// A full inbox takes an ordinary message only within an allowance, or before an urgent one of its stream.
+	return !r.inbox.isFull || isUrgent || r.arrivals.bufferedBytes < maxBufferedBytes/2
+}
