@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -45,10 +46,10 @@ type Footprint struct {
 
 // getEffectiveWidth returns the pixels across the frame by which the person detector's limits count, or zero if it did not scan the frame.
 func (f frameInfo) getEffectiveWidth() float64 {
-	if f.Normalization == nil || f.Camera == nil {
+	if f.Normalization == nil {
 		return 0
 	}
-	return f.Normalization.GetEffectiveWidth(float64(f.Width) / max(f.Camera.PictureZoom, 1))
+	return f.Normalization.GetEffectiveWidth(float64(f.Width) / max(cmp.Or(f.Camera, &thermal.Camera{}).PictureZoom, 1))
 }
 
 // getResolution returns the meters per pixel at the farthest ground in view. It is infinite for a view of the horizon, and zero if it is unknown.
@@ -56,7 +57,7 @@ func (f frameInfo) getResolution() float64 {
 	if f.getEffectiveWidth() == 0 {
 		return 0
 	}
-	return f.Camera.GetMaxViewWidth(f.getAspectRatio()) / f.getEffectiveWidth()
+	return cmp.Or(f.MapWidthM, f.Camera.GetMaxViewWidth(f.getAspectRatio())) / f.getEffectiveWidth()
 }
 
 // addResolutionWarnings returns frames with a warning on each that shows ground near or beyond the detector's limit.
@@ -64,7 +65,7 @@ func addResolutionWarnings(frames []frameInfo) []frameInfo {
 	frames = slices.Clone(frames)
 	for index, frame := range frames {
 		suffix := ""
-		if frame.Camera != nil && frame.Camera.FocalLength == 0 {
+		if frame.MapWidthM == 0 && frame.Camera != nil && frame.Camera.FocalLength == 0 {
 			suffix = noLensSuffix
 		}
 		switch resolutionM := frame.getResolution(); {

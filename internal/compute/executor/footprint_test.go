@@ -1,6 +1,8 @@
 package executor
 
 import (
+	"bytes"
+	"encoding/binary"
 	"encoding/json"
 	"image"
 	"image/draw"
@@ -67,6 +69,45 @@ func TestFrameWithAMissWarningOrOfAnotherKindSearchesNoGround(t *testing.T) {
 	hotspot := doubtful
 	doubtful.MissWarnings, hotspot.Normalization = []string{thermal.StripWarning}, nil
 	require.Equal(t, []Quality{QualityInconclusive, QualityInconclusive}, listQualities(listFootprints([]frameInfo{doubtful, hotspot})))
+}
+
+func TestStoredInconclusiveResultSearchesNoGround(t *testing.T) {
+	for verdict, expected := range map[Verdict]Quality{VerdictInconclusive: QualityInconclusive, VerdictNoHotSpots: QualityInconclusive, VerdictNobodyFound: ""} {
+		result, err := ParseResult(KindPerson, []byte(`{"verdict":"`+verdict+`","detections":[],"footprints":[{"outline":[]}]}`))
+		require.NoError(t, err)
+		require.Equal(t, []Quality{expected}, listQualities(result.Footprints))
+	}
+}
+
+// encodeMap returns an empty scene as a GeoTIFF file whose pixels have scale units of the model type.
+func encodeMap(t *testing.T, scale float64, modelType, linearUnits uint16) []byte {
+	const scaleTag, keyTag, scaleOffset, keyOffset = 33550, 34735, 180, 210
+	picture, _, err := image.Decode(bytes.NewReader(sampledata.EmptyImage))
+	require.NoError(t, err)
+	file := encodeStripTIFF(picture.(*image.Gray).Pix, 8, 1, map[uint16]int{scaleTag: scaleOffset, keyTag: keyOffset})
+	const scaleEntry, keyEntry = 10 + 7*12, 10 + 8*12 // the last two of nine, whose types and counts are replaced
+	for offset, values := range map[int]any{
+		scaleEntry + 2: []uint16{12, 3}, scaleOffset: []float64{scale, scale, 0},
+		keyEntry + 2: []uint16{3, 12}, keyOffset: []uint16{1, 1, 0, 2, 1024, 0, 1, modelType, 3076, 0, 1, linearUnits},
+	} {
+		_, err := binary.Encode(file[offset:], binary.LittleEndian, values)
+		require.NoError(t, err)
+	}
+	return file
+}
+
+func TestMapIsSearchedOnlyIfItsPixelsAreSmallEnough(t *testing.T) {
+	const projected, geographic, meter, foot = 1, 2, 9001, 9002
+	for _, test := range []struct {
+		scale                  float64
+		modelType, linearUnits uint16
+		expected               Verdict
+	}{
+		{0.1, projected, meter, VerdictNobodyFound}, {0.3, projected, meter, VerdictInconclusive}, {0.3, projected, foot, VerdictNobodyFound},
+		{1e-6, geographic, meter, VerdictNobodyFound}, {1e-5, geographic, meter, VerdictInconclusive}, {math.NaN(), projected, meter, VerdictNobodyFound},
+	} {
+		require.Equal(t, test.expected, getVerdictOrError(t, encodeMap(t, test.scale, test.modelType, test.linearUnits)), "%+v", test)
+	}
 }
 
 // The expected resolution is measured between the ground positions of two pixels, independently of the polygons.

@@ -34,6 +34,7 @@ type frameInfo struct {
 	IsRaw         bool                  `json:"raw,omitempty"`
 	Normalization *person.Normalization `json:"normalization,omitempty"`
 	Camera        *thermal.Camera       `json:"camera,omitempty"`
+	MapWidthM     float64               `json:"map_width_m,omitempty"`
 	thermal.CaptureTime
 	// ExtraNormalizations are the further intensity ranges in which the frame is scanned.
 	ExtraNormalizations []person.Normalization `json:"extra_normalizations,omitempty"`
@@ -86,7 +87,7 @@ func (d Detector) visitFrames(ctx context.Context, file *thermal.File, skippedFr
 			return imageInfo{}, decodeErrors[0]
 		}
 		info.Width, info.Height, info.IsRaw, info.Camera = frame.Width, frame.Height, frame.IsRaw, frame.Camera
-		info.CaptureTime = frame.CaptureTime
+		info.CaptureTime, info.MapWidthM = frame.CaptureTime, frame.MapWidthM
 		image.Frames = append(image.Frames, info)
 		if err := visit(frame, info); err != nil {
 			return imageInfo{}, err

@@ -55,7 +55,8 @@ type Result struct {
 	Warnings []string `json:"warnings,omitempty"`
 }
 
-// ParseResult decodes the output of a built-in job kind. It supplies the verdict of a stored result that has none.
+// ParseResult decodes the output of a built-in job kind. It supplies the verdict of a stored result that has none,
+// and the quality of its footprints if they cannot count as searched.
 func ParseResult(kind string, output []byte) (Result, error) {
 	var result Result
 	if err := json.Unmarshal(output, &result); err != nil {
@@ -68,6 +69,11 @@ func ParseResult(kind string, output []byte) (Result, error) {
 		result.Verdict = getVerdict(kind, len(result.Detections), len(result.Warnings) > 0)
 		if slices.ContainsFunc(result.Warnings, func(warning string) bool { return strings.HasPrefix(warning, "blank image") }) {
 			result.Verdict = VerdictBlank
+		}
+	}
+	for index, footprint := range result.Footprints {
+		if footprint.Quality == "" && result.Verdict != VerdictPeopleFound && result.Verdict != VerdictNobodyFound {
+			result.Footprints[index].Quality = QualityInconclusive
 		}
 	}
 	return result, nil

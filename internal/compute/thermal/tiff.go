@@ -177,6 +177,7 @@ func (p *tiffPage) decode(ctx context.Context) (frame *Frame, err error) {
 	}
 	_, xmp := p.getField(tagXMP)
 	readMetadata(p.tiffDirectory, xmp[:min(len(xmp), maxXMPBytes)]).describeFrame(frame)
+	frame.MapWidthM = p.getPixelSize() * float64(frame.Width)
 	return frame, nil
 }
 

@@ -45,6 +45,7 @@ const (
 	fieldTypeRational       = 5
 	fieldTypeUndefined      = 7
 	fieldTypeSignedRational = 10
+	fieldTypeDouble         = 12
 	fieldTypeDirectory      = 13
 
 	tiffHeaderBytes = 8
@@ -55,7 +56,8 @@ const (
 )
 
 var fieldTypeBytes = map[uint16]int{
-	fieldTypeByte: 1, fieldTypeASCII: 1, fieldTypeShort: 2, fieldTypeLong: 4, fieldTypeRational: 8, fieldTypeUndefined: 1, fieldTypeSignedRational: 8, fieldTypeDirectory: 4,
+	fieldTypeByte: 1, fieldTypeASCII: 1, fieldTypeShort: 2, fieldTypeLong: 4, fieldTypeRational: 8, fieldTypeUndefined: 1, fieldTypeSignedRational: 8,
+	fieldTypeDouble: 8, fieldTypeDirectory: 4,
 }
 
 // tiffEntry is a tag (2 bytes), a field type (2), a count (4), and the values or their offset (4).
@@ -135,12 +137,14 @@ func (d *tiffDirectory) getValues(tag uint16, maxCount int) (values []uint32) {
 	return values
 }
 
-// getRationals returns at most maxCount values of tag. The value 0/0, which cameras write for "none", counts as 0.
+// getRationals returns at most maxCount fractions or doubles of tag. The value 0/0, which cameras write for "none", counts as 0.
 func (d *tiffDirectory) getRationals(tag uint16, maxCount int) (values []float64) {
 	fieldType, data := d.getField(tag)
 	for ; fieldTypeBytes[fieldType] == 8 && len(data) >= 8 && len(values) < maxCount; data = data[8:] {
 		numerator, denominator := d.order.Uint32(data), d.order.Uint32(data[4:])
 		switch {
+		case fieldType == fieldTypeDouble:
+			values = append(values, math.Float64frombits(d.order.Uint64(data)))
 		case numerator == 0:
 			values = append(values, 0)
 		case fieldType == fieldTypeSignedRational:
