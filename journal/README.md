@@ -40,6 +40,9 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [External job kinds: limits without a sandbox](external-commands.md)
 - [A drone's camera is a handheld inside the drone](drone-camera.md)
 - [Videos become jobs frame by frame](video.md)
+- [A scan searches only ground at which it could see a person](ground-resolution.md)
+- [An uncertainty that covers unverified inputs](unverified-positions.md)
+- [Scans are identified by content](scan-identity.md)
 
 ## Network
 
