@@ -95,8 +95,10 @@ func (s *Submitter) deriveKey(subject string) string {
 func (s *Submitter) selectKey(ctx context.Context, content []byte, key string, earlierKeys ...string) string {
 	for _, earlierKey := range slices.DeleteFunc(earlierKeys, func(candidate string) bool { return candidate == "" }) {
 		found, _ := s.Handheld.QueryJobs(ctx, client.JobQuery{IdempotencyKey: earlierKey}) // a failure costs only a second scan
-		if len(found.Jobs) == 1 && found.Jobs[0].InputSHA256 == ComputeDigest(content) {
-			return earlierKey
+		for _, earlier := range found.Jobs {                                               // a job of format 1 has no digest
+			if earlier.InputSHA256 == ComputeDigest(content) || earlier.InputSHA256 == "" && earlier.SizeBytes == len(content) {
+				return earlierKey
+			}
 		}
 	}
 	return key
