@@ -63,7 +63,7 @@ func (l *Log) pushToClients(e *entry) {
 // offerPage continues or begins a pass. A pass ends early if a page brought no receipt, as when the client's inbox is full.
 func (l *Log) offerPage(c *client) {
 	handheld, now := c.peer.ID, l.environment.Clock.Now()
-	if current := l.feeds.Get(handheld); current != nil && current.queues[queueRequestedUrgent].Len()+current.queues[queueOrdinary].Len() > 0 {
+	if current := l.feeds.Get(handheld); current != nil && current.hasRequests {
 		l.timers.ScheduleAfter(&c.timer, minOfferInterval)
 		return
 	}

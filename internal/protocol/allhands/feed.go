@@ -34,6 +34,8 @@ type feed struct {
 	peer   mesh.NodeID
 	queues [queueCount]ordered.Map[*entry, recordFlags]
 	timer  timer.Timer
+	// hasRequests reports that requested entries are still queued.
+	hasRequests bool
 }
 
 // floodEntry queues e for every neighboring drone. When its turn comes, it is skipped for those that others cover.
@@ -75,6 +77,7 @@ func (l *Log) queueEntry(peer mesh.NodeID, e *entry, flags recordFlags) {
 	} else if flags.has(flagRequested) {
 		l.timers.ScheduleWithin(&current.timer, 0) // the requests come in batches
 	}
+	current.hasRequests = current.hasRequests || flags.has(flagRequested)
 	queue := &current.queues[queueOrdinary]
 	if isUrgent := selectClass(&e.Entry) == mesh.ClassUrgent; isUrgent && flags.has(flagRequested) {
 		queue = &current.queues[queueRequestedUrgent]
@@ -103,6 +106,7 @@ func (l *Log) serveFeed(f *feed) {
 			l.batcher.flushBatches()
 		}
 	}
+	f.hasRequests = f.hasRequests && f.countEntries() > 0
 	switch {
 	case f.countEntries() > 0:
 		l.timers.ScheduleAfter(&f.timer, mesh.TickInterval)

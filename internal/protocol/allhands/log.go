@@ -115,8 +115,7 @@ func (l *Log) IsDelivered(id ID, recipient mesh.NodeID) bool {
 // Drain stops this drone from counting as one of the two that store a new entry, and compares its log with each neighbor.
 func (l *Log) Drain() {
 	if !l.isDraining {
-		l.isDraining, l.drainVersion = true, l.itemsVersion
-		l.itemsVersion++
+		l.isDraining, l.drainedAt = true, l.environment.Clock.Now()
 	}
 }
 

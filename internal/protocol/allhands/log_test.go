@@ -299,3 +299,49 @@ func FuzzHandleDatagram(f *testing.F) {
 		s.Run(time.Second)
 	})
 }
+
+// publishContinuously sends an ordinary entry from handheld 0 every 10 ms.
+func (s *swarm) publishContinuously() {
+	s.publishEntry(0, PriorityOrdinary, 100, true)
+	s.After(10*time.Millisecond, s.publishContinuously)
+}
+
+func TestContinuousTrafficDoesNotDelayTheOffersToAReturningHandheld(t *testing.T) {
+	s := newLine(t, 1, 40, 0)
+	s.Isolate(h(1))
+	mayday := s.publishEntry(0, PriorityMayday, 100, true)
+	s.publishContinuously()
+	s.Run(2 * time.Second)
+	s.handhelds[1].isInboxOff = true // so that it misses the first offer
+	s.Connect(h(1), d(0))
+	s.Run(300 * time.Millisecond)
+	s.handhelds[1].isInboxOff = false
+	s.waitUntil(2*time.Second, "it has the mayday", func() bool { return s.handhelds[1].hasReceived(mayday.ID) })
+}
+
+func TestDrainEndsDuringContinuousTraffic(t *testing.T) {
+	s := newLine(t, 3, 2, 0)
+	s.Delay = 30 * time.Millisecond // so that some entry is always on its way
+	s.publishContinuously()
+	s.Run(2 * time.Second)
+	s.drones[1].Drain()
+	s.waitUntil(3*time.Second, "the drone is drained", s.drones[1].IsDrained)
+}
+
+func TestRevocationEmptiesALargeLogWithoutAFlood(t *testing.T) {
+	s := newLine(t, 2, 2, 0)
+	for range 1000 {
+		s.publishEntry(0, PriorityOrdinary, 10, true)
+	}
+	s.Run(30 * time.Second)
+	s.handhelds[0].Crash()
+	previousBytes := s.sumCounter("all_hands_bytes")
+	for _, drone := range s.drones {
+		require.Equal(t, 1000, drone.GetEntryCount())
+		_, err := drone.keyring.ApplyBulletin(s.mission.Authority.Revoke(h(2)))
+		require.NoError(t, err)
+	}
+	s.Run(10 * time.Second)
+	require.Zero(t, s.drones[0].GetEntryCount()+s.drones[1].GetEntryCount())
+	require.Less(t, s.sumCounter("all_hands_bytes")-previousBytes, uint64(5000), "a state for each entry takes 17,000 bytes")
+}

@@ -20,6 +20,8 @@ const (
 	settleDelay = 1500 * time.Millisecond
 	// collectionTimeout ends the collection on a drone that has missed the root's flood.
 	collectionTimeout = 16 * time.Second
+	// A link with more than maxFloodBacklogBytes queued gets no flood of states. Repair then covers them at its own pace.
+	maxFloodBacklogBytes = 4 * maxBacklogBytes
 )
 
 // collection is the state of an entry's first receipts.
@@ -105,7 +107,7 @@ func (l *Log) mergePending(id ID, pending Recipients) (isChanged bool) {
 	if !e.pending.intersect(pending) {
 		return false
 	}
-	// A parent that has lost these receipts gets them again. A sender whose report was lost gets it from its anchor.
+	// The root reports to the sender. After the collection, its anchor does, in case another drone's report was lost.
 	if e.parent.IsHandheld() || l.clients.Has(id.Sender.ID) && !e.isCollecting() {
 		l.queueReport(id)
 	}
@@ -118,17 +120,9 @@ func (l *Log) recordChange(e *entry) {
 	if !e.isCollecting() {
 		l.outdated.Set(e.ID, e)
 	}
-	l.deleteIfComplete(e)
-}
-
-func (l *Log) deleteIfComplete(e *entry) {
-	if !l.isComplete(e.pending) {
-		return
+	if l.deleteIfComplete(e) {
+		l.floodState(e.ID, nil, flagFlooded) // No further receipt can follow, so this happens once on each drone.
 	}
-	l.removeEntry(e)
-	l.addTombstone(e.ID, e.pending)
-	// No further receipt can follow, so this flood happens once on each drone.
-	l.floodState(e.ID, nil, flagFlooded)
 }
 
 // handleState merges a drone's state of an entry. It requests an entry that this drone lacks, and answers an outdated state.
@@ -203,6 +197,9 @@ func (l *Log) sendReports() {
 		return
 	}
 	for _, neighbor := range l.listNeighbors() {
+		if l.network.GetBacklog(neighbor, mesh.ClassMessage) > maxFloodBacklogBytes {
+			continue
+		}
 		hasHeader := false
 		for id, flood := range l.floods.All() {
 			if !slices.Contains(flood.covered, neighbor) {

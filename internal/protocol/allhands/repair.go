@@ -29,14 +29,17 @@ type syncPeer struct {
 	startedAt     time.Duration
 	promptCount   int // of the prompt comparisons that are left
 	hasDifference bool
+	// lacksEntry reports that the running comparison has found an entry from before Drain that the peer lacks, and isHandedOver
+	// that one since Drain has found none.
+	lacksEntry, isHandedOver bool
 }
 
 type repair struct {
-	syncer       *setsync.Syncer
-	peers        ordered.Map[mesh.Peer, *syncPeer]
-	running      ordered.Map[mesh.NodeID, *syncPeer]
-	lastSyncAt   time.Duration
-	drainVersion uint64 // the itemsVersion before Drain
+	syncer     *setsync.Syncer
+	peers      ordered.Map[mesh.Peer, *syncPeer]
+	running    ordered.Map[mesh.NodeID, *syncPeer]
+	lastSyncAt time.Duration
+	drainedAt  time.Duration // when Drain was called
 	// A drone requests entries from one supplier at a time, or a new drone would get the log from every neighbor.
 	supplier      mesh.NodeID
 	supplierUntil time.Duration
@@ -84,15 +87,15 @@ func (l *Log) startDueSync() {
 		if link.UpTime > known.startedAt {
 			known.promptCount = maxPromptCount
 		}
-		isDue := (known.promptCount > 0 || l.isDraining || now-l.lastSyncAt >= syncInterval) && known.equalVersion != l.itemsVersion && !l.running.Has(link.Peer.ID) && !link.IsSuspect
-		if isDue && (selected == nil || known.startedAt < selected.startedAt) {
+		isDue := (known.promptCount > 0 || now-l.lastSyncAt >= syncInterval) && known.equalVersion != l.itemsVersion || l.isDraining && !known.isHandedOver
+		if isDue && !l.running.Has(link.Peer.ID) && !link.IsSuspect && (selected == nil || known.startedAt < selected.startedAt) {
 			selected, selectedID = known, link.Peer.ID
 		}
 	}
 	if selected != nil {
 		l.environment.Counters["all_hands_syncs"]++
 		selected.startVersion, selected.startedAt, selected.hasDifference, l.lastSyncAt = l.itemsVersion, now, false, now
-		selected.promptCount = max(selected.promptCount-1, 0)
+		selected.promptCount, selected.lacksEntry = max(selected.promptCount-1, 0), false
 		l.running.Set(selectedID, selected)
 		l.syncer.Start(selectedID, "")
 	}
@@ -101,24 +104,27 @@ func (l *Log) startDueSync() {
 // handleDifference sends this drone's state of each differing entry, which the peer answers with a request or a newer
 // state. An entry that this drone lacks is requested.
 func (l *Log) handleDifference(peer mesh.NodeID, _ string, missing, surplus []setsync.Item) {
-	l.running.Get(peer).hasDifference = true
-	for _, item := range surplus {
-		if id, isValid := parseKey(item.ID); isValid {
-			l.sendState(peer, mesh.ClassRepair, id, 0)
-		}
-	}
+	known, isHeld := l.running.Get(peer), map[ID]bool{}
+	known.hasDifference = true
 	for _, item := range missing {
-		if id, isValid := parseKey(item.ID); isValid && l.tombstones.Has(id) {
+		id, isValid := parseKey(item.ID)
+		if isHeld[id] = true; isValid && l.tombstones.Has(id) {
 			l.sendState(peer, mesh.ClassRepair, id, 0)
 		} else if isValid {
 			l.requestIfMissing(peer, id)
 		}
+	}
+	for _, item := range surplus {
+		id, _ := parseKey(item.ID) // this drone has built it
+		known.lacksEntry = known.lacksEntry || !isHeld[id] && l.entries.Get(id).arrivedAt <= l.drainedAt
+		l.sendState(peer, mesh.ClassRepair, id, 0)
 	}
 }
 
 func (l *Log) handleSyncDone(peer mesh.NodeID, _ string, err error) {
 	known := l.running.Get(peer)
 	l.running.Delete(peer)
+	known.isHandedOver = err == nil && l.isDraining && known.startedAt >= l.drainedAt && !known.lacksEntry
 	if err == nil && !known.hasDifference {
 		known.equalVersion, known.promptCount = known.startVersion, 0
 	}
@@ -128,7 +134,10 @@ func (l *Log) handleSyncDone(peer mesh.NodeID, _ string, err error) {
 func (l *Log) recordEqual(peer mesh.NodeID, _ string) {
 	if link, isLinked := l.network.GetLink(peer); isLinked {
 		known := l.getSyncPeer(link.Peer)
-		known.equalVersion, known.promptCount, known.startedAt = l.itemsVersion, 0, l.environment.Clock.Now()
+		known.equalVersion, known.promptCount = l.itemsVersion, 0
+		if !l.running.Has(peer) {
+			known.startedAt = l.environment.Clock.Now()
+		}
 	}
 }
 
@@ -153,13 +162,13 @@ func (l *Log) extendSupplier(holder mesh.NodeID) {
 	}
 }
 
-// IsDrained reports whether two neighbors, or the only one, have had a log equal to this drone's since Drain.
+// IsDrained reports whether two neighbors, or the only one, have synced every entry that this drone had before Drain.
 func (l *Log) IsDrained() bool {
-	links, equalCount := l.network.GetDroneLinks(), 0
+	links, handedOverCount := l.network.GetDroneLinks(), 0
 	for index := range links {
-		if known := l.peers.Get(links[index].Peer); known != nil && known.equalVersion > l.drainVersion {
-			equalCount++
+		if known := l.peers.Get(links[index].Peer); known != nil && known.isHandedOver {
+			handedOverCount++
 		}
 	}
-	return l.usedBytes == 0 || equalCount >= min(max(len(links), 1), 2)
+	return l.usedBytes == 0 || handedOverCount >= min(max(len(links), 1), 2)
 }

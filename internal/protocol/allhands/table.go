@@ -250,6 +250,15 @@ func (t *table) isComplete(pending Recipients) bool {
 	return true
 }
 
+// deleteIfComplete reports whether it has replaced e by a tombstone.
+func (t *table) deleteIfComplete(e *entry) bool {
+	if t.isComplete(e.pending) {
+		t.removeEntry(e)
+		t.addTombstone(e.ID, e.pending)
+	}
+	return e.isDeleted
+}
+
 func (t *table) addTombstone(id ID, pending Recipients) {
 	t.tombstones.Set(id, slices.Clone(pending))
 	t.tombstones.Trim(maxTombstones, func(oldest ID, _ Recipients) { t.deleteKey(formatKey(pendingPrefix, oldest)) })

@@ -14,7 +14,8 @@ import (
 
 // logState is the part of a transmission that concerns the all-hands log.
 type logState struct {
-	// earlierInLog and laterInLog form the list of the open all-hands messages of a lane.
+	// earlierInLog and laterInLog form the list of the open all-hands messages of a lane. A direct message has only
+	// earlierInLog, which is the last of that list at its start.
 	earlierInLog, laterInLog *outgoing
 	// directPredecessors holds the last link of each stream at the start of an all-hands message, ascending by recipient.
 	directPredecessors []*link
@@ -56,8 +57,11 @@ func (m *outgoing) countUndelivered() (count int) {
 // publishMessage gives the all-hands message m to the log. It precedes addLink.
 func (s *sender) publishMessage(m *outgoing) {
 	for index, recipient := range m.recipients {
+		if m.delivered.Has(index) {
+			continue
+		}
 		tail := s.tails[streamKey{m.lane, recipient}]
-		if tail == nil || m.delivered.Has(index) {
+		if tail == nil {
 			continue
 		}
 		m.directPredecessors = append(m.directPredecessors, tail)
@@ -84,7 +88,7 @@ func (s *sender) followPredecessors(m *outgoing) {
 	}
 }
 
-// withdrawMessage takes m out of the list of its lane. It keeps earlierInLog, through which direct messages reach that list.
+// withdrawMessage takes m out of the list of its lane. m keeps its earlierInLog, because direct messages may reach the list through it.
 func (s *sender) withdrawMessage(m *outgoing) {
 	if !m.isAllHands() || m.laterInLog == nil && s.logTails[m.lane] != m {
 		return
@@ -134,7 +138,10 @@ func (m *outgoing) visitLogPredecessors(visit func(index int, earlier *outgoing)
 			}
 			direct = direct[1:]
 		}
-		if earlier := m.findLogPredecessor(recipient); earlier != nil && !isDelivered {
+		if isDelivered {
+			continue
+		}
+		if earlier := m.findLogPredecessor(recipient); earlier != nil {
 			visit(index, earlier)
 		}
 	}

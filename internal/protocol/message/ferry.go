@@ -88,7 +88,7 @@ func (f *ferry) getPool(isUrgent bool) *ferryPool {
 	return &f.ordinary
 }
 
-// hasCapacity lets one recipient's ordinary messages take as much as is left, so that they never fill the ferry. All-hands
+// hasCapacity lets one recipient's ordinary messages take as much as is left, so that they never fill the ferry. A large team's
 // messages for handhelds that are switched off would, so an eighth of maxFerriedBytes is kept for senders that have
 // little here, and another for recipients that are known to be behind a partition.
 func (f *ferry) hasCapacity(s summary) bool {
