@@ -78,6 +78,8 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Switching off the heuristics of messages, custody and routing](message-ablation.md)
 - [A smaller message core](message-core.md)
 - [Delivery without a path: ferries](ferry.md)
+- [One all-hands log on the drones](all-hands-log.md)
+- [One repair path: set reconciliation](setsync.md)
 - [A new all-hands key at each revocation](key-rotation.md)
 - [Telemetry: one unicast report per drone, paced by the command post](telemetry.md)
 

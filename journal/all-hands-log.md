@@ -44,7 +44,7 @@ If the sender then loses its disk, that recipient takes the entry as `early` aft
 
 ## Wrong guesses, and what the tests found
 
-- "An empty log has nothing to say." A ferry that had delivered its last entry never told its old neighbors, which still thought the logs equal. A drone now compares from its first entry on.
+- "An empty log has nothing to say." A ferry that had delivered its last entry never told its old neighbors, which still thought the logs equal. A drone with an empty log now compares with those that it has shown entries.
 - "Not pending means delivered." It also holds for a handheld that the entry does not address, such as one that gets the message from a backlog. Using it to answer a query for marks gave a false receipt, on 1 of 200 trial seeds. It now only ends the wait for a predecessor.
 - A transient entry that had missed a receipt stayed in memory for ever, on 2 of 400 seeds, because repair does not cover it. A drone now stores it as soon as it has room.
 - A fixed batch interval of 250 ms delayed a conversation between three handhelds for no gain. The interval now grows with the number of clients.

@@ -16,6 +16,7 @@ var (
 	custodyTests    = []string{"./internal/protocol/custody", simulatorPackage}
 	jobTests        = []string{"./internal/protocol/job", simulatorPackage}
 	messageTests    = []string{"./internal/protocol/message"}
+	allHandsTests   = []string{"./internal/protocol/allhands", "./internal/protocol/message"}
 	attachmentTests = []string{"./internal/protocol/attachment"}
 	storeTests      = []string{"./internal/store"}
 	apiTests        = []string{"./internal/ui/api"}
@@ -87,6 +88,12 @@ var mutations = []mutation{
 	{"no-copy-search", messageTests, []edit{{"protocol/message/copy_search.go", "s.outbox.store.HasLostWrites()", "false"}}},
 	{"copy-search-forgotten-in-crash", messageTests, []edit{{"protocol/message/copy_search.go", "isNeeded = true", ""}}},
 	{"private-message-shared", apiTests, []edit{{"service/visibility.go", "slices.Contains(addressees, u.Phone)", "true"}}},
+
+	{"all-hands-confirmed-before-sync", allHandsTests, []edit{{"protocol/allhands/log.go", "!e.isSynced || waiting", "waiting"}}},
+	{"all-hands-confirmed-by-one-drone", allHandsTests, []edit{{"protocol/allhands/log.go", "e.partner = 0", "e.partner = l.environment.Self.ID + 1"}}},
+	{"all-hands-sender-fills-the-log", allHandsTests, []edit{{"protocol/allhands/table.go", " && t.senderBytes[e.ID.Sender.ID] <= freeBytes", ""}}},
+	{"all-hands-no-repair", allHandsTests, []edit{{"protocol/allhands/log.go", "l.startDueSync()", ""}}},
+	{"direct-message-overtakes-all-hands", allHandsTests, []edit{{"protocol/message/all_hands.go", "\tif !m.isAllHands() {\n\t\tm.earlierInLog", "\tif false {\n\t\tm.earlierInLog"}}},
 
 	{"attachment-receipt-without-write", attachmentTests, []edit{{"protocol/attachment/downloader.go", "d.removeDownload(current)\n\tif err != nil {", "d.removeDownload(current)\nif false {"}}},
 	{"queued-attachment-evicted", attachmentTests, []edit{{"protocol/attachment/uploader.go", "disk.isPinned = u.uploads.Has", "disk.isPinned = func(ID) bool { return false }"}}},

@@ -41,6 +41,11 @@ func TestEntryReachesEveryHandheldAndIsThenDeleted(t *testing.T) {
 	s.waitUntil(2*time.Second, "the sender has every receipt", func() bool { return len(sent.pending) == 0 })
 	s.Run(3 * time.Second)
 	require.EqualValues(t, 17, s.sumCounter("all_hands_deliveries"))
+	s.Run(10 * time.Second)
+	syncCount := s.sumCounter("all_hands_syncs")
+	s.Connect(d(0), d(5))
+	s.Run(10 * time.Second)
+	require.Equal(t, syncCount, s.sumCounter("all_hands_syncs"), "two empty logs were compared")
 	for index, drone := range s.drones {
 		s.restartDrone(index, false)
 		require.Zero(t, drone.GetEntryCount()+s.drones[index].GetEntryCount())
@@ -81,10 +86,12 @@ func TestStoredMeansSyncedOnTwoDrones(t *testing.T) {
 	s.Run(15 * time.Second)
 	require.False(t, sent.isStored(), "a draining drone does not count")
 
-	s.restartDrone(1, true)
 	s.SyncLatency = 300 * time.Millisecond
-	s.waitUntil(10*time.Second, "it is stored", sent.isStored)
-	require.Equal(t, 2, s.countCopies(sent.ID))
+	s.restartDrone(1, true)
+	for _, current := range []*sentEntry{s.publishEntry(0, PriorityUrgent, 200, true), sent} {
+		s.waitUntil(10*time.Second, "it is stored", current.isStored)
+		require.Equal(t, 2, s.countCopies(current.ID))
+	}
 }
 
 func TestEveryDepartingDroneIsAFerry(t *testing.T) {

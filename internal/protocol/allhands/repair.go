@@ -40,16 +40,22 @@ type repair struct {
 	running    ordered.Map[mesh.NodeID, *syncPeer]
 	lastSyncAt time.Duration
 	drainedAt  time.Duration // when Drain was called
+	// hasShownEntries holds the drones that may think that this log has entries. An empty log is compared only with those.
+	hasShownEntries map[mesh.NodeID]bool
 	// A drone requests entries from one supplier at a time, or a new drone would get the log from every neighbor.
 	supplier      mesh.NodeID
 	supplierUntil time.Duration
 }
 
 func (l *Log) newSyncer() *setsync.Syncer {
+	l.hasShownEntries = map[mesh.NodeID]bool{}
 	l.lastSyncAt = l.environment.Clock.Now() - syncInterval
 	return setsync.NewSyncer(setsync.Config{
 		Environment: l.environment, Timeout: promptSyncInterval, OnDifference: l.handleDifference, OnDone: l.handleSyncDone, OnEqual: l.recordEqual,
-		GetSet: func(mesh.NodeID, string) *setsync.Set {
+		GetSet: func(peer mesh.NodeID, _ string) *setsync.Set {
+			if l.usedBytes > 0 {
+				l.hasShownEntries[peer] = true
+			}
 			l.saveOutdated()
 			return l.items.Set
 		},
@@ -88,6 +94,7 @@ func (l *Log) startDueSync() {
 			known.promptCount = maxPromptCount
 		}
 		isDue := (known.promptCount > 0 || now-l.lastSyncAt >= syncInterval) && known.equalVersion != l.itemsVersion || l.isDraining && !known.isHandedOver
+		isDue = isDue && (l.usedBytes > 0 || l.hasShownEntries[link.Peer.ID])
 		if isDue && !l.running.Has(link.Peer.ID) && !link.IsSuspect && (selected == nil || known.startedAt < selected.startedAt) {
 			selected, selectedID = known, link.Peer.ID
 		}
@@ -127,6 +134,7 @@ func (l *Log) handleSyncDone(peer mesh.NodeID, _ string, err error) {
 	known.isHandedOver = err == nil && l.isDraining && known.startedAt >= l.drainedAt && !known.lacksEntry
 	if err == nil && !known.hasDifference {
 		known.equalVersion, known.promptCount = known.startVersion, 0
+		l.forgetIfEmpty(peer, known)
 	}
 }
 
@@ -135,9 +143,16 @@ func (l *Log) recordEqual(peer mesh.NodeID, _ string) {
 	if link, isLinked := l.network.GetLink(peer); isLinked {
 		known := l.getSyncPeer(link.Peer)
 		known.equalVersion, known.promptCount = l.itemsVersion, 0
+		l.forgetIfEmpty(peer, known)
 		if !l.running.Has(peer) {
 			known.startedAt = l.environment.Clock.Now()
 		}
+	}
+}
+
+func (l *Log) forgetIfEmpty(peer mesh.NodeID, known *syncPeer) {
+	if l.usedBytes == 0 && known.equalVersion == l.itemsVersion {
+		delete(l.hasShownEntries, peer)
 	}
 }
 

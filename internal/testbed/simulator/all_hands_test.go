@@ -44,7 +44,9 @@ func TestMaydayPassesABacklogOfAllHandsMessagesToANewDroneOnANarrowMesh(t *testi
 	f.Run(3 * time.Second)
 	require.Less(t, f.drones[5].drone.AllHands.GetEntryCount(), 300, "the catch-up has already ended")
 	mayday := f.sendToAllHands("mayday", true)
-	require.True(t, f.RunUntil(time.Second, func() bool { return mayday.AcknowledgedAt != history.Never && mayday.GetDeliveryTime(recipient) != history.Never }))
+	require.True(t, f.RunUntil(time.Second, func() bool {
+		return mayday.AcknowledgedAt != history.Never && mayday.GetDeliveryTime(recipient) != history.Never
+	}))
 	start := f.Now()
 	require.True(t, f.RunUntil(time.Minute, func() bool { return f.drones[5].drone.AllHands.GetEntryCount() == 301 }))
 	counters := f.GetCounters()
