@@ -86,7 +86,7 @@ func (r *receiver) listEarlyEntry(entry *earlyEntry, isUrgent bool, budget *scan
 			return false
 		}
 		r.inbox.appendDelivery(delivery, false, nil)
-		r.inbox.advancePosition(&delivery, now)
+		r.inbox.advancePosition(&delivery, provenance{createdBy: now})
 	}
 	r.inbox.takeMessage(entry.id, entry.id.Sequence-1, false)
 	r.inbox.releaseEarly(entry)

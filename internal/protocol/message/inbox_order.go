@@ -40,7 +40,7 @@ type streamState struct {
 
 // sendPosition is where a message stands among those of its sender.
 type sendPosition struct {
-	run      mesh.Run // zero for a message of formats 1 to 4
+	run      senderRun
 	sequence uint64
 }
 
@@ -55,13 +55,16 @@ func (p sendPosition) compare(other sendPosition) int {
 // listPosition describes the latest message of one person that is in order.
 type listPosition struct {
 	sendPosition
-	createdBy, takenAt time.Duration // by this node's Clock; the start of this run for an older entry
+	previousLineage lineage // of the latest message from another lineage
+	provenance              // has the start of this run for an older entry
+	takenAt         time.Duration
+	isOfThisRun     bool
 }
 
 // earlyEntry is a message that is beside the list, and joins it once its predecessor has.
 type earlyEntry struct {
 	id, predecessor ID
-	run             mesh.Run
+	run             senderRun
 	senderPhone     string
 	cursor          uint64
 }
@@ -84,13 +87,13 @@ func (b *inbox) loadOrder() {
 	}
 	for record := range readResident(b.store, positionPrefix) {
 		reader := openRecord(record.Value)
-		author, position := Phone{reader.Node(), reader.Text()}, sendPosition{reader.Run(), reader.Uint()}
-		b.positions[author] = listPosition{position, b.Clock.Now(), b.Clock.Now()}
+		author, position := Phone{reader.Node(), reader.Text()}, sendPosition{readSenderRun(reader), reader.Uint()}
+		b.positions[author] = listPosition{position, lineage(reader.Uint()), provenance{createdBy: b.Clock.Now()}, b.Clock.Now(), false}
 	}
 	for record := range readResident(b.store, earlyPrefix) {
 		reader := openRecord(record.Value)
 		id := readID(reader)
-		b.insertEarly(&earlyEntry{id, readPredecessor(reader, id), reader.Run(), reader.Text(), reader.Uint()})
+		b.insertEarly(&earlyEntry{id, readPredecessor(reader, id), readSenderRun(reader), reader.Text(), reader.Uint()})
 	}
 }
 
@@ -115,18 +118,23 @@ func (b *inbox) hasPassed(id ID) bool { return b.streams[id.Sender].listed >= id
 
 // isBehindList reports whether the list has, or may have, a later message of the author of delivery.
 //
-// A run with a lower counter is the earlier one, unless it is that of a new disk. origin then shows that delivery is the younger message.
+// Without a lost disk of the sender, the sequence number or the run's counter decides. Otherwise origin does.
 func (b *inbox) isBehindList(delivery *Delivery, origin provenance) bool {
 	latest, run := b.positions[delivery.getAuthor()], delivery.senderRun
-	switch {
+	switch isYounger := origin.createdBy > latest.createdBy; {
 	case b.hasPassed(delivery.ID):
 		return true
-	case latest.run == mesh.Run{}:
+	case latest.run == senderRun{}:
 		return false
 	case run.Nonce == latest.run.Nonce:
 		return delivery.ID.Sequence < latest.sequence
+	case isYounger && origin.isAgeExact:
+		return false
+	case run.lineage == latest.run.lineage || run == senderRun{}:
+		return run.Counter <= latest.run.Counter
+	default: // a lineage that the list has never had is the new one, unless its message is older
+		return run.lineage == latest.previousLineage || latest.isOfThisRun && !isYounger
 	}
-	return run.Counter <= latest.run.Counter && (!origin.isAgeExact || origin.createdBy <= latest.createdBy)
 }
 
 // takeMessage adds the span of id to its stream, in the next write. An early message leaves streamState.listed as it is.
@@ -144,13 +152,19 @@ func (b *inbox) takeMessage(id ID, after uint64, isEarly bool) {
 }
 
 // advancePosition makes delivery the latest message of its author, in the next write.
-func (b *inbox) advancePosition(delivery *Delivery, createdBy time.Duration) {
-	if batch, author := b.getQueuedBatch(), delivery.getAuthor(); delivery.senderRun != (mesh.Run{}) {
-		if !batch.savedPositions.Has(author) {
-			batch.savedPositions.Set(author, b.positions[author])
-		}
-		b.positions[author] = listPosition{delivery.getPosition(), createdBy, b.Clock.Now()}
+func (b *inbox) advancePosition(delivery *Delivery, origin provenance) {
+	if delivery.senderRun == (senderRun{}) {
+		return
 	}
+	batch, author := b.getQueuedBatch(), delivery.getAuthor()
+	latest := b.positions[author]
+	if !batch.savedPositions.Has(author) {
+		batch.savedPositions.Set(author, latest)
+	}
+	if latest.run.lineage != delivery.senderRun.lineage {
+		latest.previousLineage = latest.run.lineage
+	}
+	b.positions[author] = listPosition{delivery.getPosition(), latest.previousLineage, origin, b.Clock.Now(), true}
 }
 
 // encodeOrder returns the records that batch changes. It must be the only batch that is not synced.
@@ -161,8 +175,9 @@ func (b *inbox) encodeOrder(batch *inboxBatch) (operations []store.Operation) {
 	}
 	for author := range batch.savedPositions.All() {
 		position := b.positions[author]
+		value := position.run.appendTo(beginRecord().Node(author.Handheld).Text(author.Callsign)).Uint(position.sequence).Uint(uint64(position.previousLineage))
 		key := wire.Buffer(positionPrefix).Node(author.Handheld).Text(author.Callsign)
-		operations = append(operations, store.Operation{Key: string(key), Value: beginRecord().Node(author.Handheld).Text(author.Callsign).Run(position.run).Uint(position.sequence)})
+		operations = append(operations, store.Operation{Key: string(key), Value: value})
 	}
 	return operations
 }
@@ -196,7 +211,7 @@ func (b *inbox) holdEarly(entry *earlyEntry) {
 		b.releaseEarly(oldest)
 	}
 	b.insertEarly(entry)
-	value := appendPredecessor(appendID(beginRecord(), entry.id), entry.id, entry.predecessor).Run(entry.run).Text(entry.senderPhone).Uint(entry.cursor)
+	value := entry.run.appendTo(appendPredecessor(appendID(beginRecord(), entry.id), entry.id, entry.predecessor)).Text(entry.senderPhone).Uint(entry.cursor)
 	b.toggleEarly(entry, store.Operation{Value: value})
 }
 

@@ -51,6 +51,7 @@ type outbox struct {
 	audience        []mesh.NodeID // recipients of the latest all-hands message, shared with those that have the same
 	// ownerLanePhones had undelivered messages in the owner's lane at start, which their new ones must follow.
 	ownerLanePhones map[string]bool
+	lineage         lineage
 	streamEnds      streamEnds
 }
 
@@ -153,7 +154,7 @@ func (b *outbox) createMessage(m *outgoing, recipients, deferred []mesh.NodeID) 
 	if m.isAllHands() { // a stream of its own has the same span for every recipient
 		lane, streamRecipients = lane+allHandsStreamSuffix, []mesh.NodeID{0}
 	}
-	m.id, m.state, m.run = ID{b.getLaneSender(lane), b.lastSequence}, Queued, b.Run
+	m.id, m.state, m.run = ID{b.getLaneSender(lane), b.lastSequence}, Queued, senderRun{b.Run, b.lineage}
 	m.starts = b.streamEnds.appendMessage(m.id, streamRecipients)
 	m.setRecipients(recipients, deferred)
 	var eventOperations []store.Operation

@@ -18,7 +18,7 @@ type outgoing struct {
 	deferred []mesh.NodeID // the recipients that get it from a backlog, ascending
 	progress
 	detail string
-	run    mesh.Run // that created it; zero in formats 1 to 4
+	run    senderRun
 	starts spanStarts
 	// isContentLost marks a stored message whose record was damaged. Only its custodians can deliver it.
 	isContentLost      bool
@@ -149,7 +149,7 @@ func (m *outgoing) encodeCreation() []store.Operation {
 // encode returns the record under sentPrefix: the progress, and then the request.
 func (m *outgoing) encode() []byte {
 	record := slices.Grow(beginRecord(), len(m.Body)+len(m.IdempotencyKey)+summaryBytes).Bytes(m.encodeProgress())
-	record = m.starts.appendTo(appendID(record.Byte(requestVersion), m.id).Run(m.run), m.id.Sequence).Text(m.IdempotencyKey)
+	record = m.starts.appendTo(m.run.appendTo(appendID(record.Byte(requestVersion), m.id)), m.id.Sequence).Text(m.IdempotencyKey)
 	record = appendContent(appendRanges(record, m.listAllRecipients()), m.Content, m.sentAt)
 	record = appendRanges(record.Text(m.Address), m.deferred)
 	if m.isRepeatable {
@@ -190,7 +190,7 @@ func decodeRequest(record []byte) *outgoing {
 	case formatVersion:
 		m.starts.common = m.id.Sequence - 1
 	case requestVersion:
-		m.run, m.starts = reader.Run(), readSpanStarts(reader, m.id.Sequence)
+		m.run, m.starts = readSenderRun(reader), readSpanStarts(reader, m.id.Sequence)
 	default:
 		reader.Fail()
 	}

@@ -68,7 +68,7 @@ func (r *receiver) takeEnvelope(origin replyTarget, e *envelope, offered offer, 
 	reader, delivery := wire.NewReader(plaintext), Delivery{ID: e.id}
 	delivery.Content, delivery.SentAt = readContent(reader)
 	if e.starts != nil {
-		delivery.senderRun = reader.Run()
+		delivery.senderRun = readSenderRun(reader)
 	}
 	if err != nil || reader.Err() != nil {
 		return wire.ErrMalformed
@@ -162,7 +162,7 @@ func (r *receiver) appendArrival(current *arrival) {
 	delivery, isEarly := current.delivery, r.isEarly(current)
 	delivery.Flag = r.selectFlag(current)
 	if !delivery.IsRepeat && !isEarly && !r.inbox.isBehindList(&delivery, current.provenance) {
-		r.inbox.advancePosition(&delivery, current.createdBy)
+		r.inbox.advancePosition(&delivery, current.provenance)
 	}
 	r.inbox.takeMessage(current.id, current.spanStart, delivery.Flag == FlagEarly)
 	if delivery.IsRepeat && r.inbox.hasEqualRepeat(&delivery) {

@@ -39,18 +39,27 @@ type arrival struct {
 	request      flight // the latest one
 }
 
-// staleness sums up offer.isStale of the holders.
-type staleness struct{ hasStaleDrone, hasCurrentDrone, hasStaleSender bool }
+// staleness sums up the latest offer.isStale of each holder.
+type staleness struct {
+	staleDrones                     []mesh.NodeID
+	hasCurrentDrone, hasStaleSender bool
+}
 
 // isStale discounts the sender if a drone that is in touch with its partner still has the message.
-func (s staleness) isStale() bool { return s.hasStaleDrone || s.hasStaleSender && !s.hasCurrentDrone }
+func (s staleness) isStale() bool {
+	return len(s.staleDrones) > 0 || s.hasStaleSender && !s.hasCurrentDrone
+}
 
 func (a *arrival) recordOffer(offered offer, holder mesh.NodeID, now time.Duration) {
 	a.createdBy, a.isAgeExact = min(a.createdBy, now-offered.age), a.isAgeExact || offered.isAgeExact
-	if holder.IsDrone() {
-		a.hasStaleDrone, a.hasCurrentDrone = a.hasStaleDrone || offered.isStale, a.hasCurrentDrone || !offered.isStale
-	} else {
+	a.staleDrones = slices.DeleteFunc(a.staleDrones, func(drone mesh.NodeID) bool { return drone == holder })
+	switch {
+	case !holder.IsDrone():
 		a.hasStaleSender = offered.isStale
+	case offered.isStale:
+		a.staleDrones = append(a.staleDrones, holder)
+	default:
+		a.hasCurrentDrone = true
 	}
 }
 

@@ -97,7 +97,7 @@ func TestKeysAndStatusesLastAndLeaveMemory(t *testing.T) {
 	s.Run(10 * time.Second)
 	box := s.handhelds[0].outbox
 	require.Zero(t, box.finished.Len()+len(box.byLane)+len(box.byStream))
-	require.Len(t, slices.Collect(readResident(box.store, "")), 2, "only the records of the run are resident")
+	require.Len(t, slices.Collect(readResident(box.store, "")), 3, "only the records of the run are resident")
 	s.restartHandheld(0, nil)
 
 	require.Equal(t, ids[0], s.sendRequest(0, requests[0]))

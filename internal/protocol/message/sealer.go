@@ -24,10 +24,10 @@ const (
 func (p *port) sealEnvelope(e *envelope, m *outgoing) {
 	run := m.run
 	if run.Nonce == p.Run.Nonce {
-		run = p.Run // whose counter may have been raised since
+		run.Run = p.Run // whose counter may have been raised since
 	}
 	e.starts = &m.starts
-	plaintext := appendContent(make([]byte, 0, len(m.Body)+48), m.Content, m.sentAt).Run(run)
+	plaintext := run.appendTo(appendContent(make([]byte, 0, len(m.Body)+48), m.Content, m.sentAt))
 	if e.hasAudience() {
 		for latest := range p.keyring.IterateGroupCiphers(e.id.Sender.ID) {
 			ciphertext := p.encryptPayload(latest, plaintext, nil)

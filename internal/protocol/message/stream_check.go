@@ -40,7 +40,7 @@ type streamCheck struct {
 // diskLoss is the evidence of this run that the handheld has had entries which its disk lacks.
 type diskLoss struct {
 	startCounter   uint64                // of Environment.Run, which only a peer's evidence raises
-	hasLostEntries bool                  // a mark has shown it
+	hasLostEntries bool                  // a mark has shown it, or this is the first run after a restore
 	lostSpans      map[mesh.Peer]spanSet // the marks of the streams in which a lost disk had the checked message
 }
 
@@ -48,7 +48,15 @@ func (r *receiver) hasLostDisk() bool { return r.hasLostEntries || r.Run.Counter
 
 // mayBeRepeat reports whether a lost disk had current, or may have had it from a holder that is out of touch with the present ones.
 func (r *receiver) mayBeRepeat(current *arrival) bool {
-	return r.lostSpans[current.id.Sender].contains(current.id.Sequence) || r.hasLostDisk() && current.createdBy < r.startedAt && current.isStale()
+	if r.lostSpans[current.id.Sender].contains(current.id.Sequence) {
+		return true
+	}
+	if !r.hasLostDisk() || current.createdBy >= r.startedAt || !current.isStale() {
+		return false
+	}
+	latest := r.inbox.positions[current.delivery.getAuthor()]
+	followsYoungerMessage := latest.isAgeExact && latest.createdBy > r.startedAt && !r.inbox.isBehindList(&current.delivery, current.provenance)
+	return !followsYoungerMessage
 }
 
 // isCheckPending reports whether current, which is received and next in its stream, must wait.

@@ -24,7 +24,7 @@ func (s *swarm) deliverWithout(staleID mesh.NodeID) {
 }
 
 // repeatOutcomes holds the right inboxes of a new disk. The holder may get the receipt before it reaches the recipient.
-var repeatOutcomes = [][]string{{"first (maybe_repeat)", "second"}, {"second"}}
+var repeatOutcomes = [][]string{{"first (maybe_repeat)", "second"}, {"second", "first (maybe_repeat)"}, {"second"}}
 
 func TestHolderThatMissedTheReceiptFlagsWhatItDeliversAgainToALostDisk(t *testing.T) {
 	forEachLostDisk(t, func(t *testing.T, captureDisk func(*testHandheld) *virtual.Disk) {
@@ -273,9 +273,37 @@ func TestMessageThatANewDiskHasOvertakenIsLate(t *testing.T) {
 	})
 }
 
+func TestOvertakenMessageIsLateWithoutAWitness(t *testing.T) {
+	for _, hasEarlierEntry := range []bool{false, true} {
+		s := newSwarm(t, 1, 4, 2)
+		s.restartHandheld(0, nil)
+		s.Run(time.Second)
+		s.restartHandheld(0, nil)
+		var expected []string
+		if hasEarlierEntry {
+			expected = append(expected, "earlier")
+			s.waitForState(s.sendText(0, "earlier", 1), Delivered)
+		}
+		s.storeOutOfReach(1)
+		s.restartDrone(2, virtual.NewDisk())
+		s.restartDrone(3, virtual.NewDisk())
+		s.restartHandheld(0, virtual.NewDisk())
+		s.sendText(0, "second", 1)
+		s.connectThroughOtherDrones()
+		require.EqualValues(t, 1, s.handhelds[0].Environment.Run.Counter)
+		if hasEarlierEntry {
+			s.restartHandheld(1, nil)
+		}
+		s.ConnectAll()
+		s.waitUntilIdle()
+		require.Equal(t, append(expected, "second", "0 (late)"), s.readBodies(1))
+	}
+}
+
 func TestNewDiskWhoseCounterNoDroneRaisesIsInOrder(t *testing.T) {
 	s := newSwarm(t, 1, 2, 2)
 	for range 3 {
+		s.Run(time.Second)
 		s.restartHandheld(0, nil)
 	}
 	s.waitForState(s.sendText(0, "first", 1), Delivered)
@@ -284,7 +312,11 @@ func TestNewDiskWhoseCounterNoDroneRaisesIsInOrder(t *testing.T) {
 		s.restartDrone(index, virtual.NewDisk())
 	}
 	s.restartHandheld(0, virtual.NewDisk())
-	s.waitForState(s.sendText(0, "second", 1), Delivered)
+	s.handhelds[1].Crash()
+	s.waitForState(s.sendText(0, "second", 1), Stored)
+	s.Run(time.Minute)
+	s.restartHandheld(1, nil)
+	s.waitUntilIdle()
 	require.EqualValues(t, 1, s.handhelds[0].Environment.Run.Counter)
 	require.Equal(t, []string{"first", "second"}, s.readBodies(1))
 }

@@ -167,6 +167,6 @@ type Delivery struct {
 	// WasEarly marks the second entry of a message, with which it joins the list. The first has FlagEarly.
 	WasEarly bool
 
-	previousCursor uint64   // of the entry before it; 0 if there is none or it is unknown
-	senderRun      mesh.Run // not stored
+	previousCursor uint64    // of the entry before it; 0 if there is none or it is unknown
+	senderRun      senderRun // not stored
 }
