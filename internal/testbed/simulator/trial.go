@@ -165,6 +165,9 @@ func (t *trial) runEpisodes() []string {
 		return violations
 	}
 	violations := t.probeService()
+	if len(violations) == 0 && t.random.IntN(3) == 0 {
+		violations = t.runStreamFaults()
+	}
 	if len(violations) > 0 || t.ladder.ColumnCount == 2 || t.random.IntN(5) > 0 {
 		return violations
 	}
