@@ -124,6 +124,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [100,000 random fault trials](hundred-thousand-trials.md)
 - [Recovery as a checked property](overload-trials.md)
 - [The simulator's processor time](simulator-processor.md)
+- [A smaller and faster simulator](simulator-speed.md)
 - [Real files in the simulator](simulator-real-files.md)
 - [Scenarios for a disaster's faults](disaster-scenarios.md)
 - [Radios that share the air](shared-air.md)
