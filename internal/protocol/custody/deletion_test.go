@@ -120,7 +120,21 @@ func TestDeletionNeedsHavesOfTwoDronesInThePresentRound(t *testing.T) {
 func TestHaveOfAnEarlierRevisionDeletesNothing(t *testing.T) {
 	f := newAskerFixture(t)
 	f.asker.Revise(itemID, nil, []byte("result"))
-	f.deliverHaves(f.asks[0])
+	require.True(t, f.RunUntil(time.Second, func() bool { return f.asks[len(f.asks)-1].revision == 1 }))
+	outdated := f.asks[len(f.asks)-1]
+	outdated.revision = 0
+	f.deliverHaves(outdated)
+	require.NotNil(t, f.asker.Get(itemID))
+}
+
+func TestRevisionVoidsTheHavesThatWereCounted(t *testing.T) {
+	f := newAskerFixture(t)
+	have := f.asks[0]
+	have.flags = flagAnswer | flagHave | flagSynced
+	f.asker.handleDatagram(f.drones[0].Environment.Self, have.appendTo(nil))
+	f.asker.Revise(itemID, nil, []byte("result"))
+	have.revision++
+	f.asker.handleDatagram(f.drones[2].Environment.Self, have.appendTo(nil))
 	require.NotNil(t, f.asker.Get(itemID))
 }
 

@@ -41,7 +41,7 @@ func (s *copyStore) createCopy(item Item, bodyBytes int) *Copy {
 func (s *copyStore) replaceItem(c *Copy, item Item, bodyBytes int) {
 	c.closeIncoming()
 	c.Revision, c.Header, c.Body, c.blob, c.bodyState = item.Revision, item.Header, item.Body, nil, bodyArriving
-	c.pieces.streamedCount = 0
+	c.pieces.streamedCount, c.round = 0, round{} // its Haves were for the earlier revision
 	s.getUsage(&c.Item).setCharge(c, getChargeBytes(&item, bodyBytes))
 	for _, h := range c.holders {
 		s.markUnconfirmed(c, h, s.getConfirmationDelay(c, h))
