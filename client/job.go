@@ -70,7 +70,9 @@ type Job struct {
 	// IsOverdue is set if the deadline has passed, and the outcome waits for the drones or for the disk of the handheld.
 	IsOverdue bool `json:"overdue,omitempty"`
 
-	Drones        []string   `json:"drones,omitempty"` // the two drones that stored the input
+	Drones []string `json:"drones,omitempty"` // the two drones that stored the input
+	// CopyCount is the most drones that have held the job at once: 0, 2 once it is accepted, or 3 once it has waited.
+	CopyCount     int        `json:"copies"`
 	Placement     *Placement `json:"placement,omitempty"`
 	Attempts      int        `json:"attempts"`
 	FencedResults int        `json:"fenced_results"`

@@ -74,10 +74,12 @@ type Message struct {
 	Channel     string       `json:"channel,omitempty"` // a team name or "all"; empty for a direct message
 	Recipients  []Contact    `json:"recipients"`        // empty for "all"
 	Content
-	SentAt           time.Time `json:"sent_at"`
-	Drones           []string  `json:"drones,omitempty"` // the two drones that stored it
-	RecipientCount   int       `json:"recipient_count"`
-	UndeliveredCount int       `json:"undelivered_count"`
+	SentAt time.Time `json:"sent_at"`
+	Drones []string  `json:"drones,omitempty"` // the two drones that stored it
+	// CopyCount is the most drones that have held the message at once: 0, 2 once it is stored, or 3 once it has waited.
+	CopyCount        int `json:"copies"`
+	RecipientCount   int `json:"recipient_count"`
+	UndeliveredCount int `json:"undelivered_count"`
 	// Undelivered lists the recipients whose receipt has not arrived. A listing of messages cuts it to 20.
 	Undelivered []Contact `json:"undelivered"`
 	// Revoked lists the recipients that were revoked before they got the message. See ResendMessage.

@@ -120,9 +120,7 @@ func (n *Drone) Drain() {
 
 // IsDrained reports whether Drain has finished, so that the drone can leave without reducing any item
 // to one copy.
-func (n *Drone) IsDrained() bool {
-	return n.isDraining && n.custody.GetCopyCount() == 0 && n.AllHands.IsDrained()
-}
+func (n *Drone) IsDrained() bool { return n.custody.IsDrained() && n.AllHands.IsDrained() }
 
 // IsHoldingJobs reports whether the drone is the holder of an accepted, unfinished job.
 func (n *Drone) IsHoldingJobs() bool { return n.worker.GetHeldJobCount() > 0 }

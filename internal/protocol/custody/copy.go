@@ -216,3 +216,14 @@ type ExecutionOwner interface {
 	// IsExecuting reports whether the deletion of c would discard work. When two sets of holders meet, such a drone stays assigned.
 	IsExecuting(c *Copy) bool
 }
+
+// CountCopies returns the number of copies that a client is shown: the most that drones have confirmed.
+func CountCopies(drones [2]mesh.NodeID, hasThirdCopy bool) int {
+	switch {
+	case drones[0] == 0:
+		return 0
+	case hasThirdCopy:
+		return 3
+	}
+	return 2
+}

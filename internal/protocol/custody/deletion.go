@@ -68,7 +68,7 @@ func (s *copyStore) handleHave(c *Copy, origin mesh.NodeID, have *state) {
 		return
 	}
 	c.round.haves = append(c.round.haves, origin)
-	if len(c.round.haves) >= s.getRequiredHaveCount(c) {
+	if len(c.round.haves) >= c.getRequiredHaveCount() {
 		s.countEvent("custody_handed_over")
 		c.isSuperseded = true
 		s.dropCopy(c, nil)
@@ -77,10 +77,20 @@ func (s *copyStore) handleHave(c *Copy, origin mesh.NodeID, have *state) {
 	}
 }
 
-// getRequiredHaveCount lets only a draining drone leave an item that waits with two copies, if no third drone takes it.
-func (t *copyTable) getRequiredHaveCount(c *Copy) int {
-	if c.assignment.distant != 0 || c.isWaiting && !t.isDraining {
+func (c *Copy) getRequiredHaveCount() int {
+	if c.isWaiting || c.assignment.distant != 0 {
 		return minHaveCount + 1
 	}
 	return minHaveCount
+}
+
+// IsDrained reports whether a draining drone can leave. A copy that remains is the third of an item that two other
+// drones vouch for, and that no further drone takes.
+func (m *Manager) IsDrained() bool {
+	for _, c := range m.copies.All() {
+		if len(c.round.haves) < minHaveCount || c.assignment.distant != 0 {
+			return false
+		}
+	}
+	return m.isDraining
 }

@@ -126,11 +126,17 @@ func TestDrainOfEachHolderKeepsThreeCopiesFarApart(t *testing.T) {
 	}
 }
 
-func TestDrainEndsWithTwoCopiesIfNoThirdDroneRemains(t *testing.T) {
+func TestDrainEndsAndKeepsTheThirdCopyIfNoOtherDroneTakesIt(t *testing.T) {
 	for leavingIndex := range 3 {
 		s := newSeededSwarm(t, 1, 3, Tuning{})
-		s.addWaitingItem()[leavingIndex].Drain()
-		s.waitForPair(repairTimeout)
+		leaving := s.addWaitingItem()[leavingIndex]
+		leaving.Drain()
+		require.True(t, s.RunUntil(repairTimeout, leaving.IsDrained))
+		require.Len(t, s.listHolders(itemID), 3)
+		leaving.Crash()
+		s.waitForPair(0)
+		s.startDrone(leaving.Restart())
+		s.waitForThreeHolders(repairTimeout)
 	}
 }
 

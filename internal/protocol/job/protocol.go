@@ -231,12 +231,13 @@ type report struct {
 	// isHolderElsewhere marks a standby whose partner is not the holder. Only grants keep it from taking over.
 	isHolderElsewhere bool
 	isArriving        bool // the drone's copy of the input is incomplete, or its syncs are not yet overdue
+	hasThirdCopy      bool
 	result            *result
 }
 
 func (r *report) appendTo(buffer wire.Buffer) wire.Buffer {
 	buffer = appendPair(r.token.appendTo(buffer).Bool(r.canFinish).Bool(r.requestsLease).Duration(r.sentAt), r.storedOn)
-	buffer = buffer.Duration(r.finish).Bool(r.isStalled).Size(r.crashCount).Uint(uint64(r.queriedBy)).Size(r.resultBytes).Bool(r.isHolderElsewhere).Bool(r.isArriving)
+	buffer = buffer.Duration(r.finish).Bool(r.isStalled).Size(r.crashCount).Uint(uint64(r.queriedBy)).Size(r.resultBytes).Bool(r.isHolderElsewhere).Bool(r.isArriving).Bool(r.hasThirdCopy)
 	if r.result != nil {
 		buffer = r.result.appendTo(buffer)
 	}
@@ -248,6 +249,7 @@ func readReport(reader *wire.Reader) report {
 		token: readToken(reader), canFinish: reader.Bool(), requestsLease: reader.Bool(), sentAt: reader.Duration(),
 		storedOn: readPair(reader), finish: reader.Duration(), isStalled: reader.Bool(), crashCount: reader.Size(),
 		queriedBy: mesh.Incarnation(reader.Uint()), resultBytes: reader.Size(), isHolderElsewhere: reader.Bool(), isArriving: reader.Bool(),
+		hasThirdCopy: reader.Bool(),
 	}
 	if reader.More() {
 		r.result = readResult(reader)

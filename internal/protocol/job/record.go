@@ -34,6 +34,7 @@ const (
 	recordVersion1 = 1
 	recordVersion2 = 2
 	recordVersion3 = 3 // version 2 with readings of drones' clocks, which are no longer written or used
+	recordVersion4 = 4 // version 2 of a job with Status.HasThirdCopy
 )
 
 func (job *record) encode() []byte {
@@ -41,7 +42,11 @@ func (job *record) encode() []byte {
 	if job.needsTombstone && !job.State.IsFinal() {
 		reason = ReasonOutcomeUnknown
 	}
-	buffer := make(wire.Buffer, 0, 192+len(job.Annotation)+len(job.Output)).Byte(recordVersion2)
+	version := byte(recordVersion2)
+	if job.HasThirdCopy {
+		version = recordVersion4
+	}
+	buffer := make(wire.Buffer, 0, 192+len(job.Annotation)+len(job.Output)).Byte(version)
 	buffer = job.work.AppendTo(job.ID.appendTo(buffer).Uint(job.position)).Bytes(job.Annotation).Text(job.IdempotencyKey).Bytes(job.digest).
 		Text(job.Kind).Size(job.SizeBytes).Duration(job.Deadline).Bool(job.AllowLate).Bool(job.Urgent).Int(job.SubmittedAt.UnixMicro()).
 		Text(string(job.State)).Size(job.Attempts).Size(job.FencedResults).Bool(job.Late).
@@ -66,7 +71,7 @@ func (job *record) encode() []byte {
 func decodeRecord(value []byte) (*record, error) {
 	reader := wire.NewReader(value)
 	version := int(reader.Byte())
-	if version != recordVersion2 && version != recordVersion3 {
+	if version < recordVersion2 || version > recordVersion4 {
 		reader.Fail()
 	}
 	return readRecord(reader, version)
@@ -88,7 +93,7 @@ func readRecord(reader *wire.Reader, version int) (*record, error) {
 	if job.Reason == ReasonOutcomeUnknown && !job.State.IsFinal() {
 		job.Reason, job.needsTombstone = "", true
 	}
-	job.Drones = readPair(reader)
+	job.Drones, job.HasThirdCopy = readPair(reader), version == recordVersion4
 	job.Placement = Placement{reader.Node(), reader.Node(), reader.Node(), reader.Duration(), readProbability(reader)}
 	job.token = readToken(reader)
 	for _, field := range job.Timing.getFields() {

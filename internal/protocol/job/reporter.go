@@ -106,6 +106,7 @@ func (r *reporter) sendReportWithin(t *task, maxResultBytes int) {
 		token: t.token, canFinish: r.canFinish(t), requestsLease: r.needsLease(t, now), sentAt: now,
 		isStalled: !t.isStored() && r.getSyncDelay(t) > maxSyncDelay,
 		storedOn:  t.storedOn, finish: r.predictResult(t, now), crashCount: t.crashCount, queriedBy: t.queriedBy,
+		hasThirdCopy:      t.copy.GetHolderCount() == 3,
 		isHolderElsewhere: t.role == roleStandby && t.token.drone != t.copy.GetPartner(),
 		isArriving:        !t.copy.IsComplete() || !t.isStored() && now-t.readyAt < maxSyncDelay && !r.isSyncHung(t, now),
 	}

@@ -80,6 +80,7 @@ type Status struct {
 	SubmittedAt    time.Time
 	State          State
 	Drones         [2]mesh.NodeID // the drones that synced the input; set from Accepted on
+	HasThirdCopy   bool           // a distant drone has synced the input or the result too
 	Placement      Placement
 	Attempts       int
 	FencedResults  int  // results that the ledger rejected because of a stale token

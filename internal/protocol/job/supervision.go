@@ -87,6 +87,7 @@ func (r *Requester) handleReport(job *openJob, drone mesh.NodeID, received *repo
 	if job.State == Pending && received.storedOn[0] != 0 {
 		r.acceptJob(job, drone, received, now)
 	}
+	r.recordThirdCopy(job, received)
 	switch {
 	case job.State.IsFinal():
 	case received.isStalled && job.State == Pending && job.phase == phaseWaiting && received.token.attempt == job.attempt && job.input != nil:

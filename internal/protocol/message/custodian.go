@@ -97,6 +97,8 @@ func (c *Custodian) handleDatagram(peer mesh.Peer, payload []byte) {
 		c.handleReply(origin, readSummaries(reader))
 	case kind == kindProgress:
 		c.handleProgress(origin, readReport(reader))
+	case kind == kindThirdCopy:
+		c.held[readID(reader)].cancelThirdCopyNotice()
 	case kind == kindMarkQuery:
 		c.handleMarkQuery(peer, readSummaries(reader))
 	case kind == kindRun:
@@ -186,6 +188,9 @@ func (c *Custodian) takeCustody(e *envelope, item *custody.Item, queuedAt time.D
 		if h := c.held[e.id]; h != nil {
 			h.provenance = provenance{queuedAt, true}
 		}
+	}
+	if e.isMayday {
+		c.custody.RequestDistantHolder(item.ID)
 	}
 	c.acknowledgeWhenConfirmed(e.id)
 }

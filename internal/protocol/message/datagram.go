@@ -29,6 +29,7 @@ const (
 	kindDirectoryReply                 // the reply: those that are reachable
 	kindRun                            // handheld to drone: its run; drone to handheld: another run of that handheld
 	kindProgressQuery                  // drone to its former partner: the ID of a message whose sender awaits a kindProgress
+	kindThirdCopy                      // custodian to sender, which returns it: the ID of a message that is on three drones
 )
 
 // verdict is what a reply says of a message.

@@ -242,6 +242,10 @@ func (e *Endpoint) handleDatagram(origin mesh.Peer, payload []byte) {
 		if e.receiver.handleEnvelope(replyTarget{id: origin.ID}, reader.Rest()) != nil {
 			reader.Fail()
 		}
+	case kindThirdCopy:
+		if id := readID(reader); reader.Err() == nil {
+			e.sender.handleThirdCopy(origin.ID, id)
+		}
 	case kindProgress:
 		e.sender.handleProgress(origin.ID, readReport(reader))
 	case kindRefusal:

@@ -36,6 +36,7 @@ type heldMessage struct {
 	isSenderWaiting   bool // the sender submitted the message here and has not been acknowledged
 	isReleaseDeferred bool // for the sake of that acknowledgement
 	reportTimer       timer.Timer
+	notice            *thirdCopyNotice // nil before the third copy
 	provenance
 	firstPartner mesh.NodeID // that confirmed the copy, or 0
 }
@@ -168,6 +169,7 @@ func (h *heldMessage) dropMessage() {
 		t.cancel()
 	}
 	c.timers.Cancel(&h.reportTimer)
+	h.cancelThirdCopyNotice()
 	delete(c.held, h.id)
 	h.countDeliveries(-len(h.tasks))
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/wire"
+	"github.com/vuhara/swarmnet/internal/protocol/custody"
 	"github.com/vuhara/swarmnet/internal/store"
 )
 
@@ -32,10 +33,11 @@ type outgoing struct {
 
 // progress is the state of a message with the recipients that are not deferred.
 type progress struct {
-	id         ID
-	state      State
-	drones     [2]mesh.NodeID
-	recipients []mesh.NodeID // ascending; unlike Request.Recipients, also set for AllHands
+	id           ID
+	state        State
+	drones       [2]mesh.NodeID
+	hasThirdCopy bool
+	recipients   []mesh.NodeID // ascending; unlike Request.Recipients, also set for AllHands
 	// delivered also marks the recipients that were revoked or abandoned before they got the message.
 	delivered       wire.Bitmap
 	revoked         []mesh.NodeID
@@ -51,6 +53,7 @@ type progress struct {
 const (
 	progressIsPlaceholder = 1 << iota // format 4 wrote such records for the messages whose own were lost
 	progressHasAbandoned
+	progressHasThirdCopy
 )
 
 // requestVersion marks a request that has a run and spanStarts.
@@ -121,6 +124,7 @@ func (m *outgoing) getStatus(waiting, revoked []mesh.NodeID) Status {
 	case p.state == Delivered && m.isMissedByAll(revokedCount):
 		status.State = Rejected
 	}
+	status.CopyCount = custody.CountCopies(status.Drones, p.hasThirdCopy)
 	if p.isSenderRevoked {
 		status.Detail = ErrRevoked.Error()
 	} else if len(p.abandoned) > 0 {
@@ -162,8 +166,9 @@ func (p *progress) encodeProgress() []byte {
 	record := appendID(beginRecord(), p.id).Text(string(p.state)).Node(p.drones[0]).Node(p.drones[1])
 	record = appendRanges(record, p.recipients).Bytes(p.delivered).Size(p.revokedCount).Bool(p.isSenderRevoked)
 	record = appendRanges(record, p.revoked).Text(p.lane)
+	record = record.Byte(encodeFlag(len(p.abandoned) > 0, progressHasAbandoned) | encodeFlag(p.hasThirdCopy, progressHasThirdCopy))
 	if len(p.abandoned) > 0 {
-		record = appendRanges(record.Byte(progressHasAbandoned), p.abandoned)
+		record = appendRanges(record, p.abandoned)
 	}
 	return record
 }
@@ -228,6 +233,7 @@ func decodeProgress(record []byte) (_ progress, isValid bool) {
 		if flags&progressIsPlaceholder != 0 {
 			reader.Fail()
 		}
+		p.hasThirdCopy = flags&progressHasThirdCopy != 0
 		if flags&progressHasAbandoned != 0 {
 			p.abandoned = readRanges(reader)
 		}

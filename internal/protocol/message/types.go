@@ -136,6 +136,7 @@ type Status struct {
 	SentAt         time.Time
 	State          State
 	Drones         [2]mesh.NodeID // the drones that synced the message; set from Stored on
+	CopyCount      int            // the most drones that have confirmed it at once: 0, 2 or 3
 	Audience       []mesh.NodeID  // every recipient, also of an AllHands message, ascending
 	RecipientCount int            // of those that were not revoked before they got the message
 	Revoked        []mesh.NodeID  // the recipients that were

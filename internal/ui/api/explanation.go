@@ -21,7 +21,6 @@ func explainJob(current client.Job) string {
 	if current.Reason == string(job.ReasonUnknownKind) {
 		cause += fmt.Sprintf(" (%q; the built-in kinds are %s)", current.Kind, strings.Join(executor.GetBuiltInKinds(), " and "))
 	}
-	drones := strings.Join(current.Drones, " and ")
 	var text string
 	switch current.State {
 	case client.JobRefused:
@@ -37,7 +36,7 @@ func explainJob(current client.Job) string {
 	case client.JobSucceeded:
 		text = "Result committed " + formatSeconds(current.Timing.CommittedMS) + " after submission."
 	case client.JobAccepted:
-		text = "Stored on drones " + drones + "; waiting for the result."
+		text = describeCopies(current.Drones, current.CopyCount) + "; waiting for the result."
 	case client.JobPending:
 		text = "Not yet accepted; two drones must store it and be able to finish it."
 		if current.Reason != "" {
@@ -66,6 +65,15 @@ func explainJob(current client.Job) string {
 	return text
 }
 
+// describeCopies names the two drones that acknowledged an item, and its third copy if it has one.
+func describeCopies(drones []string, copyCount int) string {
+	text := "Stored on drones " + strings.Join(drones, " and ")
+	if copyCount > len(drones) {
+		text += fmt.Sprintf(", and on a distant one (%d copies)", copyCount)
+	}
+	return text
+}
+
 // explainMessage states in English where a sent message stands.
 func explainMessage(status message.Status) string {
 	text := "Not yet on this handheld's disk."
@@ -84,7 +92,7 @@ func explainMessage(status message.Status) string {
 		}
 		return fmt.Sprintf("Delivered to all %d handhelds.", status.RecipientCount)
 	case message.Stored:
-		text = fmt.Sprintf("Stored on drones %s and %s.", status.Drones[0], status.Drones[1])
+		text = describeCopies(convertDronePair(status.Drones), status.CopyCount) + "."
 	case message.Queued:
 		text = "Queued on this handheld; not yet stored on two drones."
 		if status.Detail != "" {

@@ -233,7 +233,7 @@ func convertJob(source service.Job) client.Job {
 	converted := client.Job{
 		ID: source.ID.String(), State: client.JobState(source.State), Kind: source.Kind, Name: source.Name,
 		SizeBytes: source.SizeBytes, DeadlineMS: source.Deadline.Milliseconds(), AllowLate: source.AllowLate, Urgent: source.Urgent,
-		SubmittedAt: source.SubmittedAt.UTC(), Late: source.Late, Drones: convertDronePair(source.Drones),
+		SubmittedAt: source.SubmittedAt.UTC(), Late: source.Late, Drones: convertDronePair(source.Drones), CopyCount: source.GetCopyCount(),
 		Attempts: source.Attempts, FencedResults: source.FencedResults, ReportMessageID: source.ReportMessageID,
 		Batch: source.Batch, Source: source.Source, SubmittedBy: source.Phone, InputSHA256: hex.EncodeToString(source.InputSHA256), RetryOf: source.RetryOf, RetriedAs: source.RetriedAs,
 		Finding: source.GetFinding(), Report: source.Report, IsReportWithdrawn: source.IsReportWithdrawn, IsRecovering: source.IsRecovering, IsOverdue: source.IsOverdue,

@@ -833,6 +833,7 @@ components:
         recovering: {type: boolean, description: "After a restart, the handheld is asking the drones whether the job has an outcome already."}
         overdue: {type: boolean, description: "The deadline has passed, and the outcome waits for the drones or for the handheld's disk. A wait ends when this becomes true."}
         drones: {type: array, items: {type: string}, description: The two drones that stored the input.}
+        copies: {type: integer, enum: [0, 2, 3], description: "The most drones that have held the job at once. A job that waits gets a third, distant copy."}
         placement: {$ref: "#/components/schemas/Placement"}
         attempts: {type: integer}
         fenced_results: {type: integer}
@@ -1011,6 +1012,7 @@ components:
             recipients: {type: array, items: {$ref: "#/components/schemas/Contact"}}
             sent_at: {type: string, format: date-time}
             drones: {type: array, items: {type: string}}
+            copies: {type: integer, enum: [0, 2, 3], description: "The most drones that have held the message at once. A mayday, or a message that waits, gets a third, distant copy."}
             recipient_count: {type: integer}
             undelivered_count: {type: integer}
             undelivered: {type: array, items: {$ref: "#/components/schemas/Contact"}, description: A listing cuts it to 20.}
