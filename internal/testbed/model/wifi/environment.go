@@ -11,9 +11,6 @@ import (
 	"github.com/vuhara/swarmnet/internal/testbed/model/wifi/hardware"
 )
 
-// maxShadowingGain is four standard deviations of the shadowing, as a ratio.
-var maxShadowingGain = hardware.ToRatio(4 * hardware.ShadowingSigmaDB)
-
 // Environment gives the propagation between the nodes of a scenario. It identifies a node by its index among
 // the drones and then the handhelds. It is not safe for concurrent use.
 type Environment struct {
@@ -59,10 +56,10 @@ func (e *Environment) GetIndex(id mesh.NodeID) int {
 
 // SetTime moves the nodes to their positions at a run time.
 func (e *Environment) SetTime(at time.Duration) {
-	if start := at.Truncate(trace.StepDuration); start != e.stepStart {
-		e.stepStart, e.step = start, e.model.Trace.GetStep(at)
+	if at < e.stepStart || at >= e.stepStart+trace.StepDuration {
+		e.stepStart, e.step = at.Truncate(trace.StepDuration), e.model.Trace.GetStep(at)
 		for index, id := range e.ids {
-			e.positions[index] = e.model.Trace.GetPosition(id, start+trace.StepDuration/2)
+			e.positions[index] = e.model.Trace.GetPosition(id, e.stepStart+trace.StepDuration/2)
 		}
 	}
 }
@@ -75,9 +72,8 @@ func (e *Environment) getSquaredDistance(a, b int) float64 {
 // GetDistanceM returns the distance between two nodes.
 func (e *Environment) GetDistanceM(a, b int) float64 { return math.Sqrt(e.getSquaredDistance(a, b)) }
 
-// GetGain returns the ratio of the received to the sent power with antennas and shadowing, but without the
-// band's loss at 1 m. It may return 0 for a gain below minGain.
-func (e *Environment) GetGain(a, b int, minGain float64) float64 {
+// getMeanGain is GetGain without the shadowing.
+func (e *Environment) getMeanGain(a, b int) float64 {
 	first, second := e.ids[min(a, b)], e.ids[max(a, b)]
 	gain := hardware.GetPathGain(first, second, e.getSquaredDistance(a, b))
 	if first.IsDrone() {
@@ -88,10 +84,37 @@ func (e *Environment) GetGain(a, b int, minGain float64) float64 {
 	if second.IsHandheld() {
 		gain *= e.groundGain
 	}
-	if gain*maxShadowingGain < minGain {
-		return 0
+	return gain
+}
+
+func (e *Environment) getShadowingGain(a, b int) float64 {
+	return hardware.ToRatio(e.model.Trace.GetShadowing(e.ids[a], e.ids[b], e.step))
+}
+
+// GetGain returns the ratio of the received to the sent power with antennas and shadowing, but without the band's loss at 1 m.
+func (e *Environment) GetGain(a, b int) float64 {
+	return e.getMeanGain(a, b) * e.getShadowingGain(a, b)
+}
+
+// appendPaths appends the paths from sender to those of receivers whose mean gain is at least minGain.
+func (e *Environment) appendPaths(paths []path, sender int, receivers []int32, minGain float64) []path {
+	// Most pairs are two handhelds that are too far apart, which their distance alone shows.
+	firstHandheld, maxSquaredDistance := len(e.ids), 0.0
+	if e.ids[sender].IsHandheld() {
+		firstHandheld = e.model.Trace.DroneCount
+		maxSquaredDistance = hardware.GetSquaredGroundRange(minGain / (e.handheldGains[sender] * e.handheldGains[sender] * e.groundGain))
 	}
-	return gain * hardware.ToRatio(e.model.Trace.GetShadowing(first, second, e.step))
+	origin := e.positions[sender]
+	for _, receiver := range receivers {
+		index := int(receiver)
+		if offset := e.positions[index].Sub(origin); index == sender || index >= firstHandheld && offset.X*offset.X+offset.Y*offset.Y > maxSquaredDistance {
+			continue
+		}
+		if gain := e.getMeanGain(sender, index); gain >= minGain {
+			paths = append(paths, path{receiver, float32(gain * e.getShadowingGain(sender, index))})
+		}
+	}
+	return paths
 }
 
 // getLoss returns the share of the packets between two nodes that events and blockages destroy.

@@ -15,7 +15,6 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/timer"
 	"github.com/vuhara/swarmnet/internal/testbed/model/channel"
 	"github.com/vuhara/swarmnet/internal/testbed/model/noise"
-	"github.com/vuhara/swarmnet/internal/testbed/model/trace"
 	"github.com/vuhara/swarmnet/internal/testbed/model/wifi/hardware"
 )
 
@@ -29,15 +28,15 @@ type Medium struct {
 	now         time.Duration
 	events      timer.Queue
 
-	// stations and listeners are by node index. A station stays after it has left, until the node returns.
+	// stations, listeners and histories are by node index. A station stays after it has left, until the node returns.
 	stations  []*station
 	listeners []listener
+	histories [][]energySample
 	// members holds the ascending indexes of the stations that have not left.
 	members []int32
-	// A station's paths are valid if they were listed with this pathVersion, which began at pathTime.
-	pathVersion int
-	pathTime    time.Duration
-	levels      levels
+	// joinCount numbers the stays of radios. activeJoinCount is the highest number of one that has begun to listen.
+	joinCount, activeJoinCount int
+	levels                     levels
 
 	statistics  Statistics
 	measured    *Statistics // as of the end of the measured interval
@@ -53,7 +52,8 @@ func NewMedium(model *channel.Model, channelIndex int, emit func(*Record)) *Medi
 	return &Medium{
 		channel: tuned, environment: environment, emit: emit, levels: newLevels(tuned.Band),
 		random:   rand.New(rand.NewPCG(noise.DeriveKey(model.Trace.Seed, noise.StreamAir, uint64(channelIndex)), 0)),
-		stations: make([]*station, len(environment.ids)), listeners: make([]listener, len(environment.ids)), pathTime: -trace.StepDuration,
+		stations: make([]*station, len(environment.ids)), listeners: make([]listener, len(environment.ids)),
+		histories: make([][]energySample, len(environment.ids)),
 	}
 }
 
@@ -72,9 +72,7 @@ func (m *Medium) Accept(records []byte) (isValid bool) {
 func (m *Medium) Advance(until time.Duration) {
 	for due, callback := m.events.PopDue(until); callback != nil; due, callback = m.events.PopDue(until) {
 		m.now = due
-		if m.now >= m.pathTime.Truncate(trace.StepDuration)+trace.StepDuration {
-			m.invalidatePaths()
-		}
+		m.environment.SetTime(due)
 		callback()
 	}
 	m.now = max(m.now, until)
@@ -82,11 +80,6 @@ func (m *Medium) Advance(until time.Duration) {
 
 // GetNextEventTime returns when Advance has work, or math.MaxInt64.
 func (m *Medium) GetNextEventTime() time.Duration { return m.events.GetNextDueTime() }
-
-func (m *Medium) invalidatePaths() {
-	m.environment.SetTime(m.now)
-	m.pathVersion, m.pathTime = m.pathVersion+1, m.now
-}
 
 // ExpireRadios turns off the radios whose Hub has not repeated their state since a run time.
 func (m *Medium) ExpireRadios(since time.Duration) {

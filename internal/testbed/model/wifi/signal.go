@@ -19,8 +19,6 @@ const (
 	noiseLevel = 1 << 12
 	// ownLevel is what a radio hears of its own signal. Nothing is decoded beside it.
 	ownLevel = 1 << 56
-	// A signal whose mean level is below minAudibleLevel, 20 dB under the noise, is left out of a radio's interference.
-	minAudibleLevel = noiseLevel / 100.0
 
 	// A sender waits while the signals add up to loudDBm, and for a frame from sensedDBm whose preamble it decodes.
 	loudDBm, sensedDBm = -82, -90
@@ -53,18 +51,13 @@ func newLevels(band *hardware.Band) levels {
 
 // listener is the part of a station that every signal updates. Those of a Medium are contiguous.
 type listener struct {
-	// energy is the sum of the signals on the air, and peak its maximum since the start of locked.
+	// energy is the sum of the signals on the air, and peak its maximum since the start of station.locked.
 	energy, peak level
-	// locked is the signal whose preamble the radio decoded last. No earlier one survives it.
-	locked *signal
-	// heldUntil is the end of the latest period in which the radio sensed a carrier.
-	heldUntil time.Duration
+	// While watchCount frames of several packets are arriving, Medium.histories holds each change of energy.
+	watchCount int32
 	// subchannels is 0 while the radio is off or deaf.
 	subchannels uint8
 	isLoud      bool
-	// While watchCount frames of several packets are arriving, history holds each change of energy.
-	watchCount int32
-	history    []energySample
 }
 
 type energySample struct {
@@ -72,18 +65,18 @@ type energySample struct {
 	energy level
 }
 
-func (l *listener) addEnergy(now time.Duration, change level) {
-	l.energy += change
-	l.peak = max(l.peak, l.energy)
-	if l.watchCount > 0 {
-		l.history = append(l.history, energySample{now, l.energy})
-	}
+// recordEnergy adds the present energy of the station at index to its history.
+func (m *Medium) recordEnergy(index int32) {
+	m.histories[index] = append(m.histories[index], energySample{m.now, m.listeners[index].energy})
 }
 
-// path leads from a sender to a radio that its signals reach.
-type path struct {
-	index int32
-	gain  float32
+// addOwnEnergy applies the start or the end of the station's own signal to its receiver.
+func (s *station) addOwnEnergy(change level) {
+	s.energy += change
+	s.peak = max(s.peak, s.energy)
+	if s.watchCount > 0 {
+		s.recordEnergy(int32(s.index))
+	}
 }
 
 type frameType uint8
@@ -112,56 +105,39 @@ type frame struct {
 type signal struct {
 	frame
 	start, end time.Duration
-	// paths is in ascending order of index, and levels parallel to it.
-	paths       []path
-	pathVersion int
-	levels      []level
-	receptions  []reception
+	pathList
+	levels     []level // parallel to paths
+	receptions []reception
 }
 
 // reception is a signal at a station that has decoded its preamble.
 type reception struct {
 	station *station
 	level   level
-	// historyStart is the index of the signal's start in listener.history, or -1 if only its peak is needed.
+	// historyStart is the index of the signal's start in Medium.histories, or -1 if only its peak is needed.
 	historyStart int
-}
-
-func (s *station) listPaths() {
-	minGain := minAudibleLevel / (s.levels.perMilliwatt * hardware.ToRatio(s.channel.GetMaxPowerDBm(s.id)))
-	paths := s.signal.paths[:0]
-	for _, index := range s.members {
-		if int(index) != s.index {
-			if gain := s.environment.GetGain(s.index, int(index), minGain); gain >= minGain {
-				paths = append(paths, path{index, float32(gain)})
-			}
-		}
-	}
-	s.signal.paths, s.signal.pathVersion = paths, s.pathVersion
-	s.signal.levels = slices.Grow(s.signal.levels[:0], len(paths))[:len(paths)]
 }
 
 func (s *station) isTransmitting() bool { return s.signalTimer.IsScheduled() }
 
 // startSignal puts sent on the air.
 func (s *station) startSignal(sent frame) {
-	if s.signal.pathVersion != s.pathVersion {
-		s.listPaths()
-	}
+	s.updatePaths()
 	x, now := &s.signal, s.now
 	x.frame, x.start, x.end, x.receptions = sent, now, now+sent.duration, x.receptions[:0]
 	s.events.Schedule(&s.signalTimer, x.end)
 	s.transmitTime += sent.duration
 	s.senseCarrier(s)
 	s.isLoud, s.isCommitted = true, false
-	s.addEnergy(now, ownLevel)
+	s.addOwnEnergy(ownLevel)
 
 	subchannels := s.channel.GetSubchannels(int(s.Number), sent.widthMHz)
 	power := float32(s.levels.perMilliwatt * hardware.ToRatio(s.PowerDBm) / float64(bits.OnesCount8(subchannels)))
 	// The stride varies, so that the fading at two receivers has no fixed relation.
 	key := s.random.Uint64()
 	fadingIndex, fadingStride := uint32(key), uint32(key>>32)|1
-	listeners, loud, levels := s.listeners, s.levels.loud, x.levels[:len(x.paths)]
+	x.levels = slices.Grow(x.levels[:0], len(x.paths))[:len(x.paths)]
+	listeners, loud, levels := s.listeners, s.levels.loud, x.levels
 	for position, p := range x.paths {
 		l := &listeners[p.index]
 		if l.subchannels&subchannels == 0 {
@@ -171,7 +147,11 @@ func (s *station) startSignal(sent frame) {
 		fadingIndex += fadingStride
 		received, others := level(power*p.gain*fadingTable[fadingIndex%fadingTableLength]), l.energy+noiseLevel
 		levels[position] = received
-		l.addEnergy(now, received)
+		l.energy += received
+		l.peak = max(l.peak, l.energy)
+		if l.watchCount > 0 {
+			s.recordEnergy(p.index)
+		}
 		if received > others && float64(received) >= minPreambleSINR*float64(others) {
 			s.stations[p.index].decodePreamble(s, received)
 		}
@@ -196,7 +176,8 @@ func (s *station) decodePreamble(sender *station, received level) {
 	s.locked, s.peak = x, s.energy
 	historyStart := -1
 	if x.frameType == frameData && (x.receiver == s.index || s.IsMonitoring) {
-		historyStart, s.history = len(s.history), append(s.history, energySample{s.now, s.energy})
+		historyStart = len(s.histories[s.index])
+		s.recordEnergy(int32(s.index))
 		s.watchCount++
 	}
 	x.receptions = append(x.receptions, reception{s, received, historyStart})
@@ -204,7 +185,7 @@ func (s *station) decodePreamble(sender *station, received level) {
 
 // endSignal takes the station's frame off the air, and passes it to the stations that decoded it.
 func (s *station) endSignal() {
-	x, now := &s.signal, s.now
+	x := &s.signal
 	var addressed *reception
 	isDecoded := false
 	for index := range x.receptions {
@@ -229,21 +210,24 @@ func (s *station) endSignal() {
 	}
 	s.finishFrame(addressed, isDecoded)
 	for _, r := range x.receptions {
-		if l := r.station.listener; r.historyStart >= 0 {
-			if l.watchCount--; l.watchCount == 0 {
-				l.history = l.history[:0]
+		if r.historyStart >= 0 {
+			if r.station.watchCount--; r.station.watchCount == 0 {
+				s.histories[r.station.index] = s.histories[r.station.index][:0]
 			}
 		}
 	}
-	listeners, loud := s.listeners, s.levels.loud
+	listeners, loud, levels := s.listeners, s.levels.loud, x.levels[:len(x.paths)]
 	for position, p := range x.paths {
 		l := &listeners[p.index]
-		l.addEnergy(now, -x.levels[position])
+		l.energy -= levels[position]
+		if l.watchCount > 0 {
+			s.recordEnergy(p.index)
+		}
 		if l.isLoud && l.energy < loud {
 			s.stations[p.index].senseSilence()
 		}
 	}
-	s.addEnergy(now, -ownLevel)
+	s.addOwnEnergy(-ownLevel)
 	if s.isLoud && s.energy < loud {
 		s.stations[s.index].senseSilence()
 	}
@@ -265,7 +249,7 @@ func (s *station) getSignalDBm(r *reception) int8 {
 
 // decodePackets returns a bit for each packet of the station's data frame whose worst SINR at r suffices.
 func (s *station) decodePackets(r *reception) (decoded uint64) {
-	x, history := &s.signal, r.station.history[r.historyStart:]
+	x, history := &s.signal, s.histories[r.station.index][r.historyStart:]
 	// hasSINR consumes the samples before from. Its intervals ascend.
 	hasSINR := func(from, to time.Duration, minSINR float64) bool {
 		for len(history) > 1 && history[1].at <= from {

@@ -9,35 +9,39 @@ import (
 	"github.com/vuhara/swarmnet/internal/net/radio"
 )
 
-// station is one radio during one stay on a Medium.
+// station is one radio during one stay on a Medium. The fields that other stations' frames use come first.
 type station struct {
 	*Medium
 	*listener
+	// locked is the signal whose preamble the radio decoded last. No earlier one survives it.
+	locked *signal
+	// heldUntil is the end of the latest period in which the radio sensed a carrier, which began at busySince.
+	// busyTime is the sum of the earlier periods.
+	heldUntil, busySince, busyTime time.Duration
+	index, packetCount             int
+	backoffState
+	hasLeft bool
 	tuning
+	exchange exchange
+
 	id          mesh.NodeID
-	index       int
-	hasLeft     bool
 	refreshTime time.Duration // of the latest tuning record
 	slotTime    time.Duration
 	// rateIndexes lists the elements of hardware.Rates that unicasts may use, from the slowest.
 	rateIndexes []uint8
 
-	queues      [radio.CategoryCount]queue
-	packetCount int
-	peers       map[mesh.NodeID]*peer
-	broadcasts  peer
+	queues     [radio.CategoryCount]queue
+	peers      map[mesh.NodeID]*peer
+	broadcasts peer
 	// peerFreeTime is the time before which no entry of a full peer table can be replaced.
 	peerFreeTime time.Duration
 
-	backoffState
-	exchange exchange
 	response response
 	signal   signal
 
-	// The cumulative times of the survey. busyTime lacks the period that began at busySince.
-	busyTime, busySince, transmitTime time.Duration
-	measuredFrom                      mesh.Channel // the survey at the start of the measured interval
-	controlSecond, controlTime        time.Duration
+	transmitTime               time.Duration
+	measuredFrom               mesh.Channel // the survey at the start of the measured interval
+	controlSecond, controlTime time.Duration
 
 	backoffTimer, exchangeTimer, responseTimer, signalTimer timer.Timer
 }
@@ -50,15 +54,12 @@ func (m *Medium) joinChannel(index int, requested tuning) *station {
 	m.stations[index] = s
 	position, _ := slices.BinarySearch(m.members, int32(index))
 	m.members = slices.Insert(m.members, position, int32(index))
-	joinVersion := m.pathVersion
+	m.joinCount++
+	joinCount := m.joinCount
 	m.events.Add(s.ListenAt, func() {
-		if s.hasLeft {
-			return
+		if !s.hasLeft {
+			s.subchannels, m.activeJoinCount = m.channel.GetSubchannels(int(s.Number), int(s.WidthMHz)), max(m.activeJoinCount, joinCount)
 		}
-		if m.pathVersion == joinVersion { // no sender has a path to the station yet
-			m.invalidatePaths()
-		}
-		s.subchannels = m.channel.GetSubchannels(int(s.Number), int(s.WidthMHz))
 	})
 	if requested.IsChange && s.id.IsHandheld() {
 		m.statistics.Handovers++
@@ -79,7 +80,7 @@ func (s *station) setTuning(requested tuning) {
 // leaveChannel discards the station's packets. A frame that it is sending stays on the air.
 func (s *station) leaveChannel() {
 	s.recordBusyTime()
-	s.hasLeft, s.subchannels, s.isLoud, s.locked, s.packetCount = true, 0, false, nil, 0
+	s.hasLeft, s.subchannels, s.isLoud, s.packetCount = true, 0, false, 0
 	s.events.Cancel(&s.backoffTimer)
 	s.events.Cancel(&s.exchangeTimer)
 	position, _ := slices.BinarySearch(s.members, int32(s.index))

@@ -53,6 +53,9 @@ func GetPathGain(a, b mesh.NodeID, squaredDistance float64) float64 {
 	return groundBreakpointM * groundBreakpointM / (squaredDistance * squaredDistance)
 }
 
+// GetSquaredGroundRange returns a squared distance beyond which GetPathGain between two handhelds is below gain.
+func GetSquaredGroundRange(gain float64) float64 { return groundBreakpointM / math.Sqrt(gain) }
+
 // GetRangeM returns the distance on the map at which a 20 MHz signal of the weaker of two nodes, at least one of
 // them a drone, has MinSINRDB above the noise after extraLossDB.
 func (c *Channel) GetRangeM(a, b mesh.NodeID, extraLossDB float64) float64 {
