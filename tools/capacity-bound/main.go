@@ -2,9 +2,13 @@
 //
 // The bound is the maximum flow from the handhelds' offered jobs, over the links that are up, to the drones'
 // processors. It charges one upload per job, and neither second copies nor messages, headers or loss.
+//
+// With the Wi-Fi model, it prints the roofline of the air instead: the job rates of the best central schedules that it
+// finds, with second copies and messages. docs/wifi.md describes them.
 package main
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"log"
@@ -30,6 +34,7 @@ func main() {
 	seed := flag.Uint64("seed", 1, "seed of the scenario")
 	atS := flag.Float64("at", 0, "time of the load, in seconds")
 	lostGroup := flag.String("without", "", "name of a drone group that has been lost")
+	uploadKB := flag.Float64("upload-kb", 0, "with radio.wifi, the mean size of an upload; the default is that of jobs.size_kb")
 	flag.Parse()
 	s, err := scenario.LoadWithOverrides(flag.Arg(0), []string{fmt.Sprint("seed=", *seed)})
 	if err != nil {
@@ -38,6 +43,15 @@ func main() {
 	links, err := trace.Generate(s)
 	if err != nil {
 		log.Fatal(err)
+	}
+	if at := scenario.Seconds(*atS).Duration(); s.HasWiFi() {
+		if *lostGroup != "" || s.GetDroneCount() < 2 || s.Jobs.Phases.GetRate(at) == 0 || *uploadKB < 0 || *uploadKB == 0 && len(s.Jobs.Images) > 0 {
+			log.Fatal("radio.wifi needs two drones, jobs at the time -at, no -without, and a positive -upload-kb for jobs.images")
+		}
+		for _, option := range computeRooflines(newLayout(s, links, at), cmp.Or(1000**uploadKB, s.Jobs.GetMeanBytes())) {
+			fmt.Println(option)
+		}
+		return
 	}
 	for _, isMultiHop := range []bool{false, true} {
 		bound := computeBound(s, links, scenario.Seconds(*atS), s.GetDroneMembers(*lostGroup), isMultiHop)

@@ -43,6 +43,9 @@ func NewEnvironment(model *channel.Model) *Environment {
 	return e
 }
 
+// ListNodes returns the IDs of all nodes by index. The caller must not modify them.
+func (e *Environment) ListNodes() []mesh.NodeID { return e.ids }
+
 // GetIndex returns the index of the node id, or -1 if the scenario has no such node.
 func (e *Environment) GetIndex(id mesh.NodeID) int {
 	switch t := e.model.Trace; {
