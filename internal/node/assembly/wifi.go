@@ -32,17 +32,23 @@ type DeviceTuning struct {
 type deviceDefaults struct {
 	// maxPeerLossDB bounds the difference between the radio's own power and the signal of a new peer. The link
 	// layer starts a session with every node that it hears, and the weak links' retries would fill the channel.
-	maxPeerLossDB float64
-	// coverageClass covers the distance to which such peers drift.
-	coverageClass uint8
+	maxPeerLossDB     float64
+	rtsThresholdBytes uint32
+	minWindowSlots    uint16
 }
 
-var accessDefaults, meshDefaults = deviceDefaults{90, 7}, deviceDefaults{100, 12}
+var (
+	// Handhelds do not hear each other, so RTS and CTS protect all their unicasts.
+	handheldDefaults = deviceDefaults{maxPeerLossDB: 92, rtsThresholdBytes: 1, minWindowSlots: 15}
+	accessDefaults   = deviceDefaults{maxPeerLossDB: 92, minWindowSlots: 15}
+	// Drones hear each other for kilometers, so many contend at once and few are hidden.
+	meshDefaults = deviceDefaults{maxPeerLossDB: 91, minWindowSlots: 31}
+)
 
 const (
-	// defaultRTSThresholdBytes protects all but the shortest frames, because handhelds do not hear each other.
-	defaultRTSThresholdBytes = 300
-	maxWindowSlots           = 1023
+	// defaultCoverageClass covers the distance to which such peers drift.
+	defaultCoverageClass = 5
+	maxWindowSlots       = 1023
 )
 
 // configureDevices puts all access radios on one channel and all mesh radios on another, because the link layer
@@ -56,7 +62,7 @@ func configureDevices(self mesh.NodeID, devices []radio.Device, tuning WiFiTunin
 		case role == radio.RoleMesh:
 			key, overrides, defaults = "mesh", tuning.Mesh, meshDefaults
 		case self.IsHandheld():
-			key, overrides = "handheld", tuning.Handheld
+			key, overrides, defaults = "handheld", tuning.Handheld, handheldDefaults
 		}
 		if err := device.Configure(overrides.getSettings(device.ListChannels(), defaults)); err != nil {
 			return fmt.Errorf("tuning.wifi.%s: %w", key, err)
@@ -70,11 +76,10 @@ func (t DeviceTuning) getSettings(channels []radio.ChannelInfo, defaults deviceD
 	channel := channels[max(0, slices.IndexFunc(channels, func(c radio.ChannelInfo) bool { return c.Number == t.Channel }))]
 	settings := radio.Settings{
 		Channel: cmp.Or(t.Channel, channel.Number), WidthMHz: cmp.Or(t.WidthMHz, channel.MaxWidthMHz), PowerDBm: cmp.Or(t.PowerDBm, channel.MaxPowerDBm),
-		CoverageClass: cmp.Or(t.CoverageClass, defaults.coverageClass), RTSThresholdBytes: cmp.Or(t.RTSThresholdBytes, defaultRTSThresholdBytes), RateMask: t.RateMask,
+		CoverageClass: cmp.Or(t.CoverageClass, defaultCoverageClass), RTSThresholdBytes: cmp.Or(t.RTSThresholdBytes, defaults.rtsThresholdBytes), RateMask: t.RateMask,
 	}
 	settings.MinSignalDBm = cmp.Or(t.MinSignalDBm, int8(settings.PowerDBm-defaults.maxPeerLossDB))
-	if t.MinWindowSlots > 0 {
-		settings.Windows[radio.CategoryBestEffort] = radio.ContentionWindow{Min: t.MinWindowSlots, Max: max(t.MinWindowSlots, maxWindowSlots)}
-	}
+	minSlots := cmp.Or(t.MinWindowSlots, defaults.minWindowSlots)
+	settings.Windows[radio.CategoryBestEffort] = radio.ContentionWindow{Min: minSlots, Max: max(minSlots, maxWindowSlots)}
 	return settings
 }
