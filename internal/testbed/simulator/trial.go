@@ -106,10 +106,11 @@ messages:
   team_fraction: 0.1
   recipients: {team: 0, nearby: 0, anywhere: 1, command_post: 0}
   phases: [{from_s: 0, per_s: %d}]
-tuning: {custody: {capacity_bytes: %d}, message: {inbox_retention_messages: %d, max_outbox_messages: %d}}
+tuning: {custody: {capacity_bytes: %d}, message: {inbox_retention_messages: %d, max_outbox_messages: %d, all_hands_log_bytes: %d}}
 `, seed, (episodeCount*(maxFaultPeriod+RepairLimit)).Seconds(), drawChoice(random, 1, 3, 3, 20), random.IntN(3) == 0,
 		drawChoice(random, 1, 3, 6), drawChoice(random, 2, 8, 20), drawChoice(random, 0, 0, 0, 2<<20), drawChoice(random, 0, 0, 20),
-		[]int{0, 0, 0, 0, 40}[seed%5]) // a small outbox defers absent recipients
+		[]int{0, 0, 0, 0, 40}[seed%5], // a small outbox defers absent recipients
+		[]int{0, 0, 48 << 10}[seed%3]) // a small log makes entries transient
 }
 
 func (t *trial) createSwarm(seed uint64) error {
