@@ -53,6 +53,14 @@ If the sender then loses its disk, that recipient takes the entry as `early` aft
 
 The trials gained the operation `all_hands_burst`, all-hands messages across the permanent partition, and a log of 48 KiB on every third seed.
 
+## Real processes
+
+The whole scenario ran once on a 32-core host that other work kept at a load of about 55 (seed 8104). Every mayday arrived, and P1 to P4 held, but the host was too slow: the emulator lagged by 360 ms, the p99 was 3,797 ms at the post and 6,130 ms at all hands,
+and 58% of the jobs were on time. A quarter of the swarm met every target on the same busy host (seed 8106). An idle host was not available.
+
+It may not suffice either. In a profile of a handheld process, 64% is Ed25519, or 0.1 ms for each delivery, which makes 12 cores in the burst on top of the peak load. Two remedies are untried. Verifying each batch at once should halve that cost.
+The handhelds of one testbed process could also share their results, which would remove it from the testbed but gain a real handheld nothing.
+
 ## Size
 
 | | Before | After |
