@@ -43,6 +43,7 @@ byte marks[DRONES];
 Inbox memory, disk, backup;
 byte everShown; /* by any synced inbox */
 byte faultCount;
+bit hasLostInbox;
 
 /* The packets that have been sent. */
 bit sentFirst;
@@ -190,11 +191,12 @@ active proctype swarm() {
 	:: d_step { sentSecond[0] -> acceptSecond(false, false) }
 	:: d_step { sentSecond[1] -> acceptSecond(true, false) }
 	:: d_step { sentSecond[1] -> acceptSecond(true, true) }
+	:: d_step { hasLostInbox && memory.isHeld -> appendToList(SECOND); memory.passed = 2; memory.isHeld = 0 } /* selectAwaited */
 	:: d_step { flushWrites() }
 	:: d_step { sendReceipt() }
 	:: d_step { copyInbox(memory, disk) } /* a power loss */
 	:: d_step { copyInbox(backup, disk) }
-	:: d_step { FAULT; copyInbox(disk, backup); copyInbox(memory, disk) } /* backup is empty at first */
+	:: d_step { FAULT; hasLostInbox = 1; copyInbox(disk, backup); copyInbox(memory, disk) } /* backup is empty at first */
 	:: d_step { FAULT; copies[SENDER] = copies[SENDER] & ~FIRST } /* damage to the outbox */
 	:: break
 	od;

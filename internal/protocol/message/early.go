@@ -23,6 +23,17 @@ func (r *receiver) isEarly(current *arrival) bool {
 		current.blockedTime >= blockedTimeout && !r.inbox.hasPassed(current.predecessor)
 }
 
+// selectAwaited returns the message after which the early one current joins the list. That is none if a lost disk has probably had it.
+func (r *receiver) selectAwaited(current *arrival) ID {
+	switch {
+	case r.hasLostDisk() && current.createdBy < r.startedAt:
+		return ID{}
+	case r.inbox.early.Has(current.sealedPredecessor):
+		return current.sealedPredecessor
+	}
+	return current.predecessor
+}
+
 // isNext reports whether current waits for no other message.
 func (r *receiver) isNext(current *arrival) bool {
 	return r.inbox.hasPassed(current.predecessor) || r.isEarly(current)

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/protocol/duplicate"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/virtual"
@@ -42,13 +43,22 @@ func (s *swarm) deliverFirstAndLoseTheDisk() {
 }
 
 func TestMessageWhosePredecessorOnlyALostDiskHadIsEarly(t *testing.T) {
-	s := newSplitStreamSwarm(t)
-	s.deliverFirstAndLoseTheDisk()
-	s.restartDrone(0, virtual.NewDisk())
-	s.restartDrone(1, virtual.NewDisk())
-	s.ConnectAll()
-	s.waitUntilIdle()
-	require.Equal(t, []string{"second (early)"}, s.readBodies(1))
+	for _, isLossKnown := range []bool{false, true} {
+		s := newSplitStreamSwarm(t)
+		expected := []string{"second (early)"}
+		if isLossKnown {
+			s.Connect(mesh.HandheldID(1), mesh.DroneID(4)) // it witnesses the run
+			s.Run(time.Second)
+			expected = append(expected, "second")
+		}
+		s.deliverFirstAndLoseTheDisk()
+		s.restartDrone(0, virtual.NewDisk())
+		s.restartDrone(1, virtual.NewDisk())
+		s.ConnectAll()
+		s.waitUntilIdle()
+		s.Run(time.Second)
+		require.Equal(t, expected, s.readBodies(1))
+	}
 }
 
 func TestMarkOfThePredecessorKeepsAMessageInOrder(t *testing.T) {
@@ -112,6 +122,26 @@ func TestEarlyMessagesJoinTheListAfterTheirPredecessor(t *testing.T) {
 	}
 }
 
+// The drones have the receipt of the second message, so they announce the third without a predecessor.
+func TestMessageBehindAnEarlyOneIsEarly(t *testing.T) {
+	s, sender, recipient := newSwarm(t, 1, 4, 2), mesh.HandheldID(0), mesh.HandheldID(1)
+	s.storeOutOfReach(1)
+	s.Connect(mesh.DroneID(2), mesh.DroneID(3))
+	s.Connect(mesh.DroneID(2), sender)
+	second, third := s.sendText(0, "second", 1), s.sendText(0, "third", 1)
+	s.waitForState(third, Stored)
+	s.handhelds[0].Crash()
+	s.Filter = func(d harness.Datagram) bool { return getEnvelopeID(d) != third }
+	s.Connect(mesh.DroneID(2), recipient)
+	s.waitUntil("the second message is released", func() bool { return len(s.listHolders(second)) == 0 })
+	s.Filter = nil
+	s.restartHandheld(1, nil)
+	s.Run(blockedTimeout / 2)
+	s.ConnectAll()
+	s.waitUntilIdle()
+	require.Equal(t, []string{"second (early)", "third (early)", "0", "second", "third"}, s.readBodies(1))
+}
+
 func TestEarlyMessageOutlastsARefusedWriteOfItsPlaceInTheList(t *testing.T) {
 	s := newSplitStreamSwarm(t)
 	s.Connect(mesh.HandheldID(1), mesh.DroneID(2))
@@ -137,4 +167,17 @@ func TestHandheldWithADuplicateKeyGivesNoReceipt(t *testing.T) {
 	s.restartHandheld(1, virtual.NewDisk()) // the other device
 	s.waitForState(last, Delivered)
 	require.Equal(t, bodies, s.readBodies(1))
+}
+
+// The sender gets no report about the first message, whose only recipient also has the second.
+func TestMessageIsStoredOnceTheRecipientOfItsPredecessorHasIt(t *testing.T) {
+	s := newSwarm(t, 1, 2, 3)
+	s.Isolate(mesh.HandheldID(2))
+	first, second := s.sendText(0, "first", 1), s.sendText(0, "second", 1, 2)
+	s.Filter = func(d harness.Datagram) bool {
+		isLostReport := getKind(d) == kindProgress && readReport(wire.NewReader(d.Payload[1:])).id == first
+		return d.Destination != mesh.HandheldID(0) || !isLostReport && getKind(d) != kindReply
+	}
+	require.Equal(t, []mesh.NodeID{mesh.HandheldID(2)}, s.waitForState(second, Stored).Undelivered)
+	require.Equal(t, Queued, s.getStatus(first).State)
 }

@@ -104,6 +104,9 @@ func (s *sender) removeLink(l *link) {
 		delete(s.tails, key)
 		s.resumeBacklog(key)
 	}
+	if l.previous != nil {
+		s.advanceSubmission(m) // it may have waited for that predecessor alone
+	}
 	s.advanceFollowers(m)
 	s.scheduleReport(&m.progressTimer, m.countUndelivered())
 }

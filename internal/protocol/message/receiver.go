@@ -172,11 +172,7 @@ func (r *receiver) appendArrival(current *arrival) {
 		r.Counters["message_"+string(delivery.Flag)]++
 	}
 	if delivery.Flag == FlagEarly {
-		awaited := current.predecessor
-		if r.inbox.early.Has(current.sealedPredecessor) {
-			awaited = current.sealedPredecessor
-		}
-		r.inbox.holdEarly(&earlyEntry{current.id, awaited, delivery.senderRun, delivery.SenderPhone, r.inbox.nextCursor})
+		r.inbox.holdEarly(&earlyEntry{current.id, r.selectAwaited(current), delivery.senderRun, delivery.SenderPhone, r.inbox.nextCursor})
 	}
 	var retryMayday func()
 	if current.isMayday {

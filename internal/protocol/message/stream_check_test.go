@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/virtual"
 )
 
@@ -218,6 +219,17 @@ func TestMessageThatArrivesAgainIsFlaggedWhileItsMarksAreOutOfReach(t *testing.T
 		s.Run(time.Minute)
 		require.Equal(t, []string{"first (maybe_repeat)"}, s.readBodies(1), "Urgent=%t", request.Urgent)
 	}
+}
+
+func TestKnownIssueUnwitnessedDiskLossRepeatsAMessageWithoutAFlag(t *testing.T) {
+	knownissue.Expect(t, "a new disk that meets no drone with a receipt or an earlier run cannot be told from a handheld's first start")
+	s := newSwarm(t, 1, 2, 2)
+	s.deliverWithout(mesh.DroneID(1))
+	s.restartHandheld(1, virtual.NewDisk())
+	s.Isolate(mesh.HandheldID(1))
+	s.Connect(mesh.HandheldID(1), mesh.DroneID(1))
+	s.Run(time.Minute)
+	require.Equal(t, []string{"first (maybe_repeat)"}, s.readBodies(1))
 }
 
 // A lost disk alone, or a lost drone alone, gives no reason to doubt a message.
