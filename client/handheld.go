@@ -65,8 +65,9 @@ type PositionList struct {
 
 // Handheld acts as one handheld. It is safe for concurrent use.
 type Handheld struct {
-	client *Client
-	path   string
+	client     *Client
+	path       string
+	readerName string // see WithReader
 }
 
 // GetHandheld returns the handle of the handheld that has name as its callsign or ID, or of the

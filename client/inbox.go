@@ -20,6 +20,29 @@ var ErrInboxGap = errors.New("the inbox no longer holds the entries after this c
 // ErrInboxDamage is the ErrInboxGap of entries that were lost to a disk fault.
 var ErrInboxDamage = fmt.Errorf("the handheld's disk is damaged: %w", ErrInboxGap)
 
+// DeliveryFlag says why a message is beside the inbox's ordered list.
+type DeliveryFlag string
+
+// The flags.
+const (
+	FlagLate        DeliveryFlag = "late"         // later messages of its sender may have been shown already
+	FlagEarly       DeliveryFlag = "early"        // an earlier message of its sender is missing
+	FlagMaybeRepeat DeliveryFlag = "maybe_repeat" // a disk that the handheld has lost may have had it
+)
+
+// GetLabel returns the words in which to show f to a person. It is empty for the empty flag.
+func (f DeliveryFlag) GetLabel() string {
+	switch f {
+	case FlagLate:
+		return "arrived after later messages"
+	case FlagEarly:
+		return "earlier messages are missing"
+	case FlagMaybeRepeat:
+		return "may have been shown before"
+	}
+	return string(f)
+}
+
 // Delivery is a message in the recipient's inbox.
 type Delivery struct {
 	Cursor  uint64    `json:"cursor"` // ascends in inbox order and is not contiguous
@@ -32,11 +55,26 @@ type Delivery struct {
 	ReceivedAt time.Time `json:"received_at"`
 	// IsRepeat marks the early copy of a mayday that waits behind its sender's other messages. The original follows in its turn.
 	IsRepeat bool `json:"repeat,omitempty"`
+	// Flag is set if the message cannot be put in its sender's order. It must be shown all the same.
+	Flag DeliveryFlag `json:"flag,omitempty"`
+	// WasEarly marks a message that has now taken its place in order. An earlier entry with the same ID has FlagEarly.
+	WasEarly bool `json:"was_early,omitempty"`
 }
+
+// GetShownTime returns the time at which the message was sent, or that of its arrival if the sender's clock is ahead.
+func (d Delivery) GetShownTime() time.Time {
+	if d.ReceivedAt.Before(d.SentAt) {
+		return d.ReceivedAt
+	}
+	return d.SentAt
+}
+
+// IsDelayed reports whether the message arrived so long after it was sent that a person should be told.
+func (d Delivery) IsDelayed() bool { return d.ReceivedAt.Sub(d.SentAt) > time.Minute }
 
 // InboxQuery selects a part of the inbox.
 type InboxQuery struct {
-	After uint64        // start after this cursor; 0 is the oldest retained entry
+	After uint64        // start after this cursor; 0 is the oldest retained entry, or the acknowledged one of a named reader
 	Tail  int           // if positive, start at the Tail newest entries instead
 	Limit int           // 0 selects the handheld's default
 	Wait  time.Duration // how long to wait for the first entry, at most 30 s
@@ -49,7 +87,7 @@ type InboxQuery struct {
 // InboxPage is a consecutive part of the inbox.
 type InboxPage struct {
 	Deliveries []Delivery `json:"deliveries"` // each message once, and in its sender's order
-	Repeats    []Delivery `json:"repeats"`    // the entries with IsRepeat
+	Repeats    []Delivery `json:"repeats"`    // the entries with IsRepeat or a Flag
 	NextCursor uint64     `json:"next_cursor"`
 	HasGap     bool       `json:"gap"`         // see ErrInboxGap
 	HasDamage  bool       `json:"damaged"`     // see ErrInboxDamage
@@ -75,15 +113,24 @@ func (p InboxPage) GetGapError() error {
 	return nil
 }
 
+// WithReader returns h for a program that keeps its own acknowledgement of the inbox under name. ReadInbox and FollowInbox
+// continue there if their cursor is 0, and after a restore of the handheld.
+func (h *Handheld) WithReader(name string) *Handheld {
+	named := *h
+	named.readerName = name
+	return &named
+}
+
 // InboxAcknowledgement is the body of the request of AcknowledgeInbox.
 type InboxAcknowledgement struct {
 	Cursor uint64 `json:"cursor"`
+	Reader string `json:"reader,omitempty"` // see Handheld.WithReader
 }
 
 // AcknowledgeInbox declares that the caller has had every entry up to cursor. A full inbox deletes only
 // entries that all their readers have acknowledged, and takes no ordinary message until it can.
 func (h *Handheld) AcknowledgeInbox(ctx context.Context, cursor uint64) error {
-	_, err := h.client.requestBytes(ctx, call{method: http.MethodPost, path: h.path + "/inbox/acknowledge", value: InboxAcknowledgement{cursor}})
+	_, err := h.client.requestBytes(ctx, call{method: http.MethodPost, path: h.path + "/inbox/acknowledge", value: InboxAcknowledgement{cursor, h.readerName}})
 	return err
 }
 
@@ -92,11 +139,14 @@ func (h *Handheld) ReadInbox(ctx context.Context, query InboxQuery) (InboxPage, 
 	values := url.Values{"wait": {min(query.Wait, longPollDuration).String()}, "read_earlier": {strconv.FormatBool(query.HasReadEarlier)}}
 	if query.Tail > 0 {
 		values.Set("tail", strconv.Itoa(query.Tail))
-	} else {
+	} else if query.After > 0 {
 		values.Set("after", strconv.FormatUint(query.After, 10))
 	}
 	if query.Limit != 0 {
 		values.Set("limit", strconv.Itoa(query.Limit))
+	}
+	if h.readerName != "" {
+		values.Set("reader", h.readerName)
 	}
 	if query.InlinesAttachments {
 		values.Set("attachments", "inline")
@@ -119,7 +169,7 @@ type DeliveryList struct {
 }
 
 // ListDeliveries reads the inbox backwards, newest first. The last Cursor is the Before of the next page.
-// A page ends at 1 MiB of bodies, so only an empty one is the last. It omits the repeats of maydays.
+// A page ends at 1 MiB of bodies, so only an empty one is the last. It omits the repeats of maydays, and includes the entries with a Flag.
 func (h *Handheld) ListDeliveries(ctx context.Context, query HistoryQuery) ([]Delivery, error) {
 	values := url.Values{"content_type": {query.ContentType}}
 	if query.Before != 0 {
@@ -129,11 +179,13 @@ func (h *Handheld) ListDeliveries(ctx context.Context, query HistoryQuery) ([]De
 		values.Set("limit", strconv.Itoa(query.Limit))
 	}
 	list, err := requestJSON[DeliveryList](ctx, h.client, call{path: h.path + "/inbox/history", query: values})
-	return list.Deliveries, err
+	entries := append(list.Deliveries, slices.DeleteFunc(list.Repeats, func(entry Delivery) bool { return entry.IsRepeat })...)
+	slices.SortFunc(entries, func(a, b Delivery) int { return cmp.Compare(b.Cursor, a.Cursor) })
+	return entries, err
 }
 
 // FollowInbox yields every delivery after the cursor, in order and once, and then each new one. Between them it
-// yields the repeats of maydays, which have IsRepeat. It waits out restarts of the handheld. It ends after yielding an error
+// yields the repeats of maydays, which have IsRepeat, and the messages with a Flag. It waits out restarts of the handheld. It ends after yielding an error
 // other than ErrInboxGap, such as that of ctx. It acknowledges what it has yielded, unless the cursor
 // skips an unacknowledged entry.
 func (h *Handheld) FollowInbox(ctx context.Context, after uint64) iter.Seq2[Delivery, error] {

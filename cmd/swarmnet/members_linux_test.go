@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/loopback"
 )
 
@@ -119,15 +118,23 @@ func startMissionWithCopiedExport(t *testing.T) *exportedMission {
 	return m
 }
 
-func TestKnownIssueExportOnTwoDevicesSplitsDeliveredOrders(t *testing.T) {
-	knownissue.Expect(t, "each of two devices with one export receives a part of the messages that read delivered")
-	const orderCount = 30
+func TestExportOnTwoDevicesConfirmsNoOrderUntilOneIsSwitchedOff(t *testing.T) {
+	const orderCount = 10
 	m := startMissionWithCopiedExport(t)
+	m.waitForResponse("h1", "duplicate_key", "/healthz")
+	m.waitForResponse("h1-copy", "duplicate_key", "/healthz")
 	for range orderCount {
-		m.runOnDevice("h0", "send", "--timeout=1m", "--until=delivered", "Ana", "an order")
+		m.runOnDevice("h0", "send", "--timeout=1m", "--until=stored", "Ana", "an order")
 	}
-	countOrders := func(directory string) int { return strings.Count(m.runOnDevice(directory, "inbox"), "an order") }
-	require.Contains(t, []int{countOrders("h1"), countOrders("h1-copy")}, orderCount)
+	m.waitForResponse("h0", "two devices run the key of h1", "/v1/handhelds/default/messages")
+	endpoint := readRecord[client.Profile](&m.recordedMission, "h0/profile.json").Endpoints[0]
+	statuses, err := fetchBody(endpoint.URL+"/v1/handhelds/default/messages", endpoint.Token)
+	require.NoError(t, err)
+	require.Equal(t, orderCount, strings.Count(string(statuses), `"state":"stored"`))
+
+	require.NoError(t, m.processes["h1-copy"].Process.Kill())
+	m.runOnDevice("h0", "send", "--timeout=2m", "--until=delivered", "Ana", "the last")
+	require.Equal(t, orderCount, strings.Count(m.runOnDevice("h1", "inbox"), "an order"))
 }
 
 func TestExportOnTwoDevicesIsNamedOnBothAndAtTheCommandPost(t *testing.T) {

@@ -93,6 +93,9 @@ func explainMessage(status message.Status) string {
 		return fmt.Sprintf("Delivered to all %d handhelds.", status.RecipientCount)
 	case message.Stored:
 		text = describeCopies(convertDronePair(status.Drones), status.CopyCount) + "."
+		if status.Detail != "" {
+			text += " Note: " + status.Detail + "."
+		}
 	case message.Queued:
 		text = "Queued on this handheld; not yet stored on two drones."
 		if status.Detail != "" {

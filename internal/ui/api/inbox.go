@@ -1,6 +1,7 @@
 package api
 
 import (
+	"fmt"
 	"math"
 	"net/http"
 	"strconv"
@@ -15,45 +16,66 @@ import (
 
 const keepAliveInterval = 15 * time.Second
 
-// parseInboxStart returns the cursor that the after or tail parameter selects. It checks the
-// parameters, so it must be the last parse of the request.
-func (e *exchange) parseInboxStart() (uint64, error) {
-	if e.unparsed.Has("after") && e.unparsed.Has("tail") {
+// maxReaderNameBytes bounds the parameter reader.
+const maxReaderNameBytes = 64
+
+// selectReader returns the user's program with name. It records an error for checkParameters.
+func (e *exchange) selectReader(name string) service.Reader {
+	if len(name) > maxReaderNameBytes {
+		e.rejectParameter("reader", name, fmt.Sprintf("at most %d bytes", maxReaderNameBytes))
+	}
+	return service.Reader{User: e.user, Name: name}
+}
+
+// parseInboxStart returns the cursor that the after or tail parameter selects, or else the one that a named reader has
+// acknowledged. It checks the parameters, so it must be the last parse of the request.
+func (e *exchange) parseInboxStart(reader service.Reader) (uint64, error) {
+	hasAfter := e.unparsed.Has("after")
+	if hasAfter && e.unparsed.Has("tail") {
 		e.rejectParameter("tail", e.unparsed.Get("tail"), "no value together with after")
 	}
 	after, tail := e.parseInteger("after", 0, 0, math.MaxUint64), e.parseInteger("tail", 0, 1, client.MaxPageLimit)
-	if err := e.checkParameters(); err != nil || tail == 0 {
-		return after, err
+	switch err := e.checkParameters(); {
+	case err != nil:
+		return 0, err
+	case tail > 0:
+		return e.user.GetInboxTailCursor(e.request.Context(), int(tail))
+	case !hasAfter && reader.Name != "":
+		return reader.GetReadCursor(e.request.Context())
 	}
-	return e.user.GetInboxTailCursor(e.request.Context(), int(tail))
+	return after, nil
 }
+
+// isBesideList reports whether delivery belongs in the list repeats, and not in the ordered one.
+func isBesideList(delivery message.Delivery) bool { return delivery.IsRepeat || delivery.Flag != "" }
 
 func readInbox(e *exchange) error {
 	isInlined, limit := e.parseInlining(e.parseLimit())
 	wait, hasReadEarlier := e.parseDuration("wait", 0, maxWait), e.parseBool("read_earlier", false)
-	after, err := e.parseInboxStart()
+	reader := e.selectReader(e.parseString("reader"))
+	after, err := e.parseInboxStart(reader)
 	if err != nil {
 		return err
 	}
 	if hasReadEarlier && e.request.Method != http.MethodHead {
-		if err := e.user.AcknowledgeInbox(e.request.Context(), after); err != nil {
+		if err := reader.AcknowledgeInbox(e.request.Context(), after); err != nil {
 			return err
 		}
 	}
-	page, err := e.user.ReadInbox(e.request.Context(), after, limit, wait)
+	page, err := reader.ReadInbox(e.request.Context(), after, limit, wait)
 	if err != nil {
 		return err
 	}
 	var ordered, repeats []message.Delivery
 	for _, delivery := range page.Deliveries {
-		if delivery.IsRepeat {
+		if isBesideList(delivery) {
 			repeats = append(repeats, delivery)
 		} else {
 			ordered = append(ordered, delivery)
 		}
 	}
 	return e.writeJSON(http.StatusOK, client.InboxPage{
-		Deliveries: e.convertDeliveries(ordered, isInlined), Repeats: e.convertDeliveries(repeats, false), NextCursor: page.NextCursor, ReadCursor: page.ReadCursor,
+		Deliveries: e.convertDeliveries(ordered, isInlined), Repeats: e.convertDeliveries(repeats, isInlined), NextCursor: page.NextCursor, ReadCursor: page.ReadCursor,
 		HasMore: page.HasMore, HasGap: page.HasGap, HasDamage: page.HasDamage,
 	})
 }
@@ -63,7 +85,11 @@ func acknowledgeInbox(e *exchange) error {
 	if _, err := e.readJSON(maxSmallRequestBytes, &request); err != nil {
 		return err
 	}
-	if err := e.user.AcknowledgeInbox(e.request.Context(), request.Cursor); err != nil {
+	reader := e.selectReader(request.Reader)
+	if err := e.checkParameters(); err != nil {
+		return err
+	}
+	if err := reader.AcknowledgeInbox(e.request.Context(), request.Cursor); err != nil {
 		return err
 	}
 	e.writer.WriteHeader(http.StatusNoContent)
@@ -81,10 +107,10 @@ func listDeliveries(e *exchange) error {
 	var repeats []message.Delivery
 	deliveries, hasMore, err := e.user.ListDeliveries(e.request.Context(), before, limit, func(delivery message.Delivery) bool {
 		isSelected := strings.HasPrefix(strings.ToLower(getContentType(delivery.Content)), prefix) && (!isFileOnly || isFile(delivery.Content))
-		if isSelected && delivery.IsRepeat {
+		if isSelected && isBesideList(delivery) {
 			repeats = append(repeats, delivery)
 		}
-		return isSelected && !delivery.IsRepeat
+		return isSelected && !isBesideList(delivery)
 	})
 	if err != nil {
 		return err
@@ -92,7 +118,7 @@ func listDeliveries(e *exchange) error {
 	for hasMore && len(repeats) > 0 && repeats[len(repeats)-1].Cursor < deliveries[len(deliveries)-1].Cursor { // the next page has it
 		repeats = repeats[:len(repeats)-1]
 	}
-	return e.writeJSON(http.StatusOK, client.DeliveryList{Deliveries: e.convertDeliveries(deliveries, isInlined), Repeats: e.convertDeliveries(repeats, false), HasMore: hasMore})
+	return e.writeJSON(http.StatusOK, client.DeliveryList{Deliveries: e.convertDeliveries(deliveries, isInlined), Repeats: e.convertDeliveries(repeats, isInlined), HasMore: hasMore})
 }
 
 func listChannelSenders(e *exchange) error {
@@ -125,7 +151,8 @@ func streamInbox(e *exchange) error {
 		e.unparsed.Set("after", lastEventID)
 	}
 	isInlined, limit := e.parseInlining(defaultPageLimit)
-	after, err := e.parseInboxStart()
+	reader := e.selectReader(e.parseString("reader"))
+	after, err := e.parseInboxStart(reader)
 	if err != nil {
 		return err
 	}
@@ -134,7 +161,7 @@ func streamInbox(e *exchange) error {
 	err = stream.Send(strconv.FormatUint(after, 10), "start", struct{}{})
 	for err == nil && e.request.Method != http.MethodHead {
 		var page service.InboxPage
-		page, err = e.user.ReadInbox(e.request.Context(), after, limit, keepAliveInterval)
+		page, err = reader.ReadInbox(e.request.Context(), after, limit, keepAliveInterval)
 		if err == nil {
 			after, err = page.NextCursor, e.sendInboxPage(stream, page, isInlined)
 		}
@@ -157,7 +184,7 @@ func (e *exchange) sendInboxPage(stream *httpserver.EventStream, page service.In
 	}
 	for _, delivery := range e.convertDeliveries(page.Deliveries, isInlined) {
 		event := "message"
-		if delivery.IsRepeat {
+		if delivery.IsRepeat || delivery.Flag != "" {
 			event = "repeat"
 		}
 		if err := stream.Send(strconv.FormatUint(delivery.Cursor, 10), event, delivery); err != nil {
@@ -180,6 +207,7 @@ func (e *exchange) convertDeliveries(deliveries []message.Delivery, isInlined bo
 			Cursor: delivery.Cursor, ID: delivery.ID.String(), From: convertContact(roster.GetSender(delivery)),
 			To: addressees, Channel: delivery.Channel, Content: convertContent(delivery.Content),
 			SentAt: delivery.SentAt.UTC(), ReceivedAt: delivery.ReceivedAt.UTC(), IsRepeat: delivery.IsRepeat,
+			Flag: client.DeliveryFlag(delivery.Flag), WasEarly: delivery.WasEarly,
 		}
 	})
 	if isInlined {

@@ -389,6 +389,7 @@ paths:
         - {$ref: "#/components/parameters/attachments"}
         - {$ref: "#/components/parameters/after"}
         - {$ref: "#/components/parameters/tail"}
+        - {$ref: "#/components/parameters/reader"}
         - {$ref: "#/components/parameters/limit"}
         - {$ref: "#/components/parameters/wait"}
         - {name: read_earlier, in: query, schema: {type: boolean, default: false}, description: "Acknowledges every entry before this page."}
@@ -448,12 +449,13 @@ paths:
       summary: Stream the inbox as server-sent events
       description: >-
         Event "start" opens the stream. Each "message" event has a Delivery as its data and the cursor as
-        its ID. Event "repeat" is the same for the repeat of a mayday, which a reader must show too.
+        its ID. Event "repeat" is the same for the repeat of a mayday or a message with a flag, which a reader must show too.
         Event "gap" says that entries after the requested cursor are gone. A comment is sent after 15 s of silence.
       parameters:
         - {$ref: "#/components/parameters/attachments"}
         - {$ref: "#/components/parameters/after"}
         - {$ref: "#/components/parameters/tail"}
+        - {$ref: "#/components/parameters/reader"}
         - {name: Last-Event-ID, in: header, schema: {type: string}, description: Resume after this cursor. It overrides after and tail.}
       responses:
         "200": {description: The stream., content: {text/event-stream: {}}}
@@ -667,6 +669,7 @@ components:
     limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
     after: {name: after, in: query, schema: {type: integer, format: int64, minimum: 0, default: 0}, description: Start after this cursor. 0 is the oldest retained entry.}
     tail: {name: tail, in: query, schema: {type: integer, minimum: 1, maximum: 1000}, description: Start at this many newest entries. Excludes after.}
+    reader: {name: reader, in: query, schema: {type: string, maxLength: 64}, description: "Names a program that keeps its own acknowledgement. Without after and tail, reading starts there."}
     idempotencyKey:
       name: Idempotency-Key
       in: header
@@ -1038,11 +1041,13 @@ components:
             sent_at: {type: string, format: date-time}
             received_at: {type: string, format: date-time}
             repeat: {type: boolean, description: It is the early copy of a mayday that waits behind its sender's other messages.}
+            flag: {type: string, enum: [late, early, maybe_repeat], description: "Why the message is in repeats and not in deliveries. late: later messages of its sender may have been listed. early: an earlier one is missing. maybe_repeat: a disk that the handheld has lost may have had it."}
+            was_early: {type: boolean, description: The message has now taken its place in deliveries. An earlier entry with this id has the flag early.}
     DeliveryList:
       type: object
       required: [deliveries, repeats, more]
       properties:
-        repeats: {type: array, items: {$ref: "#/components/schemas/Delivery"}, description: The repeats of maydays in this part of the inbox. They do not count against the limit.}
+        repeats: {type: array, items: {$ref: "#/components/schemas/Delivery"}, description: The repeats of maydays and the messages with a flag in this part of the inbox. They do not count against the limit.}
         more: {type: boolean, description: "The page ended at its limit or at 1 MiB of bodies, so more entries may follow."}
         deliveries: {type: array, items: {$ref: "#/components/schemas/Delivery"}}
     InboxAcknowledgement:
@@ -1050,17 +1055,18 @@ components:
       required: [cursor]
       properties:
         cursor: {type: integer, format: int64}
+        reader: {type: string, maxLength: 64, description: Names a program that keeps its own acknowledgement. It counts for the person too.}
     InboxPage:
       type: object
       required: [deliveries, repeats, next_cursor, read_cursor, more, gap, damaged]
       properties:
-        repeats: {type: array, items: {$ref: "#/components/schemas/Delivery"}, description: "The repeats of maydays whose originals follow in deliveries in their turn. A repeat ends a wait, and a reader must show it."}
+        repeats: {type: array, items: {$ref: "#/components/schemas/Delivery"}, description: "The repeats of maydays whose originals follow in deliveries in their turn, and the messages with a flag. Such an entry ends a wait, and a reader must show it."}
         more: {type: boolean, description: "The page ended at its limit or at 1 MiB of bodies, so more entries may follow."}
         read_cursor: {type: integer, format: int64, description: The caller has acknowledged every entry up to this cursor.}
         damaged: {type: boolean, description: The gap is due to a disk fault.}
         deliveries: {type: array, items: {$ref: "#/components/schemas/Delivery"}}
         next_cursor: {type: integer, format: int64}
-        gap: {type: boolean, description: Entries after the requested cursor are gone. The page continues with the first entry that the reader may not have had.}
+        gap: {type: boolean, description: Entries after the requested cursor are gone. The page continues with the first entry that the reader may not have had. Its cursor can be lower than the requested one.}
     Mayday:
       type: object
       description: The data of application/vnd.swarmnet.mayday+json. It is always sent as urgent.

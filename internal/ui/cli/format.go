@@ -141,7 +141,7 @@ func joinCallsigns(contacts []client.Contact) string {
 }
 
 func formatDelivery(delivery client.Delivery) string {
-	heading := delivery.ReceivedAt.Local().Format(timeLayout) + " " + delivery.From.Callsign
+	heading := delivery.GetShownTime().Local().Format(timeLayout) + " " + delivery.From.Callsign
 	if delivery.From.IsPhone {
 		heading += "@" + delivery.From.Handheld
 	}
@@ -153,6 +153,15 @@ func formatDelivery(delivery client.Delivery) string {
 	}
 	if delivery.IsRepeat {
 		heading += " [REPEAT]"
+	}
+	if delivery.Flag != "" {
+		heading += " [" + delivery.Flag.GetLabel() + "]"
+	}
+	if delivery.WasEarly {
+		heading += " [shown before, now in order]"
+	}
+	if delivery.IsDelayed() {
+		heading += " [arrived " + delivery.ReceivedAt.Local().Format(timeLayout) + "]"
 	}
 	lines := splitLines(formatContent(delivery))
 	return formatBlock(heading+": "+lines[0], lines[1:])

@@ -23,6 +23,7 @@ type inboxOptions struct {
 	query          client.InboxQuery
 	shouldFollow   bool
 	photoDirectory string
+	readerName     string
 }
 
 func newInboxCommand() *cobra.Command {
@@ -41,6 +42,7 @@ func newInboxCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.Uint64Var(&options.query.After, "after", 0, "start after this `CURSOR`")
 	flags.IntVar(&options.query.Tail, "tail", 0, "start at the newest `COUNT` messages, at most 1000")
+	flags.StringVar(&options.readerName, "reader", "", "keep an own acknowledgement under `NAME`, and start after it")
 	flags.BoolVarP(&options.shouldFollow, "follow", "f", false, "keep printing new messages until interrupted")
 	flags.StringVar(&options.photoDirectory, "save-photos", "", "write each photo to `DIRECTORY`, named by its message ID")
 	return command
@@ -54,6 +56,7 @@ func (o *inboxOptions) runCommand(command *cobra.Command, _ []string) error {
 	if err != nil {
 		return err
 	}
+	handheld = handheld.WithReader(o.readerName)
 	cursor, err := o.printBacklog(command, handheld)
 	if err != nil || !o.shouldFollow {
 		return err

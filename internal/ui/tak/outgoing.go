@@ -94,14 +94,21 @@ func (s *session) writeChat(delivery message.Delivery) error {
 	if delivery.ContentType == client.ContentTypeResponse && sender.IsCommandPost && sender.Phone == "" && sender != s.handheld.GetContact() {
 		text, room = describeResponse(delivery.Body), s.getRoom("")
 	}
-	if text == "" {
+	if text == "" || delivery.WasEarly {
 		return nil
+	}
+	times := client.Delivery{SentAt: delivery.SentAt, ReceivedAt: delivery.ReceivedAt}
+	if times.IsDelayed() {
+		text = fmt.Sprintf("[sent %.0f min before it arrived] %s", delivery.ReceivedAt.Sub(delivery.SentAt).Minutes(), text)
+	}
+	if delivery.Flag != "" {
+		text = "[" + client.DeliveryFlag(delivery.Flag).GetLabel() + "] " + text
 	}
 	if sender == s.handheld.GetContact() {
 		return s.writeEvent(newNotice(delivery.ID.String(), text))
 	}
 	now := time.Now()
-	return errors.Join(s.announceContact(sender, nil, now, now), s.writeEvent(newChat(sender, room, delivery.ID.String(), text, delivery.ReceivedAt)))
+	return errors.Join(s.announceContact(sender, nil, now, now), s.writeEvent(newChat(sender, room, delivery.ID.String(), text, times.GetShownTime())))
 }
 
 // describeResponse returns "" for a response that only dismisses a finding, which the map shows.
