@@ -77,6 +77,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [What a message costs](message-cost.md)
 - [Switching off the heuristics of messages, custody and routing](message-ablation.md)
 - [A smaller message core](message-core.md)
+- [Exact receipts, flags, and cursors without a clock](exact-receipts.md)
 - [Delivery without a path: ferries](ferry.md)
 - [One all-hands log on the drones](all-hands-log.md)
 - [One repair path: set reconciliation](setsync.md)
