@@ -80,7 +80,7 @@ type Response struct {
 // Compare orders two responses by Sequence. Of two that command posts sent without knowing of each other,
 // an assignment follows an acknowledgement, which follows a closure, so that the incident stays open.
 func (r Response) Compare(other Response) int {
-	ranks := []ResponseStatus{ResponseClosed, ResponseAcknowledged, ResponseAssigned}
+	ranks := []ResponseStatus{ResponseClosed, ResponseNew, ResponseAcknowledged, ResponseAssigned}
 	return cmp.Or(cmp.Compare(r.Sequence, other.Sequence), slices.Index(ranks, r.Status)-slices.Index(ranks, other.Status))
 }
 

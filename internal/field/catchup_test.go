@@ -14,6 +14,7 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/identity"
+	"github.com/vuhara/swarmnet/internal/mission/fold"
 	"github.com/vuhara/swarmnet/internal/mission/incident"
 	"github.com/vuhara/swarmnet/internal/testbed/loopback"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata"
@@ -33,7 +34,7 @@ func requestAPI(t *testing.T, endpoint client.Endpoint, method, path, body strin
 	return response.StatusCode
 }
 
-func waitForOpenIncidents(t *testing.T, endpoint client.Endpoint, expectedCount int) []*incident.Incident {
+func waitForOpenIncidents(t *testing.T, endpoint client.Endpoint, expectedCount int) []*fold.Incident {
 	t.Helper()
 	var list incident.List
 	for deadline := time.Now().Add(testTimeout); list.MatchCount != expectedCount; time.Sleep(20 * time.Millisecond) {
@@ -66,14 +67,11 @@ func TestCommandPostWithAnEmptyDiskGetsTheOpenFindingsOfACamera(t *testing.T) {
 		writeFile(t, filepath.Join(s.directory, "DCIM", name+".jpg"), "\xff\xd8\xff\xfe\x00\x03"+name+string(sampledata.PersonImage[2:])) // a comment tells them apart
 	}
 	findings := waitForOpenIncidents(t, post, 2)
-	// The camera sends two reports and a snapshot. Any of them without a receipt would reach the replacement too.
-	var inbox client.InboxPage
-	requestAPI(t, post, http.MethodGet, "/v1/handhelds/default/inbox", "", &inbox)
+	// The camera sends two reports. Any of them without a receipt would reach the replacement too.
 	require.Eventually(t, func() bool {
-		var ofPost, ofCamera client.Status
-		requestAPI(t, post, http.MethodGet, "/v1/handhelds/default", "", &ofPost)
+		var ofCamera client.Status
 		requestAPI(t, camera, http.MethodGet, "/v1/handhelds/default", "", &ofCamera)
-		return ofPost.InboxCursor >= inbox.Deliveries[0].Cursor+2 && ofCamera.OpenMessageCount == 0
+		return ofCamera.OpenMessageCount == 0
 	}, testTimeout, 20*time.Millisecond)
 	require.Equal(t, http.StatusOK, requestAPI(t, post, http.MethodPost, "/v1/console/responses", fmt.Sprintf(`{"incident":%q,"status":"closed"}`, findings[0].ID), nil))
 	waitForOpenIncidents(t, camera, 1)

@@ -62,10 +62,6 @@ func serveAPI(p *process, config APIConfig, dataDirectory string, node *assembly
 	if node.Telemetry != nil {
 		handheld := handhelds.GetHandhelds()[0]
 		console.Register(server, console.Config{Loop: p.loop, Telemetry: node.Telemetry, Handheld: handheld, Attachments: handheld.Attachments, Incidents: server.GetIncidentLog(handheld)})
-		p.startTask(server.GetIncidentLog(handheld).RequestFirstCatchUp)
-	}
-	for _, handheld := range handhelds.GetHandhelds() {
-		p.startTask(server.GetIncidentLog(handheld).RequestRecovery)
 	}
 	p.startTask(server.Serve)
 	removeProfile, err := client.SaveProfile(client.Profile{Endpoints: []client.Endpoint{{URL: server.GetURL(), Token: token}}})

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/mission/fold"
 	"github.com/vuhara/swarmnet/internal/mission/incident"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata/samplevideo"
 )
@@ -35,12 +36,12 @@ func requireOneFinding(t *testing.T, source string) {
 	s.startCommandPost()
 	profile, err := client.LoadProfile()
 	require.NoError(t, err)
-	var located []*incident.Incident
+	var located []*fold.Incident
 	for deadline := time.Now().Add(2 * testTimeout); len(located) == 0 || len(located[0].Sightings) < 2; time.Sleep(50 * time.Millisecond) {
 		require.True(t, time.Now().Before(deadline), "no finding has two sightings with a ground position")
 		var list incident.List
 		requestAPI(t, profile.Endpoints[0], http.MethodGet, "/v1/handhelds/default/incidents", "", &list)
-		located = slices.DeleteFunc(list.Incidents, func(found *incident.Incident) bool { return found.PositionSource != client.PositionSourceGround })
+		located = slices.DeleteFunc(list.Incidents, func(found *fold.Incident) bool { return found.PositionSource != client.PositionSourceGround })
 	}
 	require.Len(t, located, 1)
 	require.Equal(t, 1, located[0].DetectionCount)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/mission/replica"
 	"github.com/vuhara/swarmnet/internal/protocol/attachment"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 )
@@ -180,7 +181,7 @@ func addUnstoredWarning(report message.Content) []byte {
 	if report.Channel == message.AllHands {
 		limitBytes = message.MaxAllHandsBodyBytes
 	}
-	body := setFields(report.Body, []string{"warnings"}, map[string]any{"warnings": append(warnings, unstoredPicturesWarning)})
+	body := replica.SetField(report.Body, "warnings", append(warnings, unstoredPicturesWarning))
 	if slices.Contains(warnings, unstoredPicturesWarning) || len(body) > limitBytes {
 		return report.Body
 	}

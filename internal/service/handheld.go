@@ -27,6 +27,7 @@ type Handheld struct {
 	Guests      *GuestTable
 	Positions   *PositionTracker
 	Records     *RecordStore
+	Log         *MissionLog
 }
 
 // component holds the dependencies of each component of a Handheld.
@@ -60,7 +61,8 @@ func newHandheld(service *Service, member Member) *Handheld {
 	h.Phones, h.Guests = &PhoneRegistry{component: base}, &GuestTable{component: base}
 	h.Positions = &PositionTracker{component: base, devicePositions: map[string]devicePosition{}}
 	h.Phones.recoverPhones()
-	h.Outbox.recoverMaydayOrder()
+	h.Log = &MissionLog{component: base}
+	h.Log.startReplica()
 	h.Positions.recoverRemotePosition()
 	h.Inbox.recoverCorrespondents()
 	h.Guests.recoverGuests()
@@ -92,6 +94,7 @@ func newHandheld(service *Service, member Member) *Handheld {
 		if len(h.service.config.Keyring.GetBulletins()) != h.service.bulletinCount { // the roster must have a new sender before its message is read
 			h.service.refreshRoster()
 		}
+		h.Log.replica.Receive(delivery)
 		h.Inbox.recordCorrespondent(delivery)
 		h.Guests.recordDelivery(delivery)
 		h.Outbox.recordPhoneReceipts(delivery)
@@ -160,15 +163,6 @@ func (h *Handheld) runUntilDone(ctx context.Context, start func(done func(error)
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-}
-
-// ObserveMessages calls onSent after each change of a sent message, and onReceived after each delivery. Both
-// run on the loop and must not block.
-func (h *Handheld) ObserveMessages(ctx context.Context, onSent, onReceived func()) error {
-	return h.service.config.Loop.Call(ctx, func() {
-		h.member.Messages.Observe(func(message.Status) { onSent() })
-		h.member.Messages.ObserveInbox(func(message.Delivery) { onReceived() })
-	})
 }
 
 // GetOpenCount returns the number of unfinished jobs, unsent reports, undelivered messages and open attachments. It must

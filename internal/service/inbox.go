@@ -21,7 +21,7 @@ type pageLimit struct{ messageCount, sizeBytes int }
 // Inbox reads and acknowledges the deliveries of a handheld.
 type Inbox struct {
 	component
-	hasLog  bool // see RegisterLog
+	hasLog  bool // see registerLog
 	waiters waiterSet
 
 	pendingNoticeCount int // see notifyUnpaired
@@ -148,20 +148,11 @@ func (r Reader) AcknowledgeInbox(ctx context.Context, cursor uint64) error {
 	return r.User.Inbox.acknowledgeCursor(ctx, message.NameReader(r.User.Phone, r.Name), cursor)
 }
 
-// AcknowledgeLog is User.AcknowledgeInbox for the incident log.
-func (i *Inbox) AcknowledgeLog(ctx context.Context, cursor uint64) error {
-	return i.acknowledgeCursor(ctx, logReader, cursor)
-}
-
 // acknowledgeCursor ignores the cursor of a disk that was rolled back.
 func (i *Inbox) acknowledgeCursor(ctx context.Context, reader string, cursor uint64) error {
 	return i.handheld.runUntilDone(ctx, func(done func(error)) {
 		hasGap := false
 		i.member.Store.Prefetch(func() { _, hasGap = i.member.Messages.ResolveCursor(reader, cursor) }, func() {
-			if reader == logReader && i.pendingNoticeCount > 0 {
-				done(errNoticePending)
-				return
-			}
 			if !hasGap {
 				i.member.Messages.Acknowledge(reader, cursor)
 			}

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/vuhara/swarmnet/internal/mission/replica"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/store"
 )
@@ -25,9 +26,6 @@ type Outbox struct {
 	component
 	posted  []postedMessage // see sendInOrder
 	waiters waiterSet
-	stamper Stamper
-
-	sentMaydays []sentMayday
 }
 
 // PostMessage sends a message without blocking, and yields one result unless the loop stops first.
@@ -46,9 +44,8 @@ func (o *Outbox) postMessage(posted postedMessage) <-chan SendResult {
 // postedMessage is a request whose idempotency key is being looked up.
 type postedMessage struct {
 	request message.Request
+	options replica.Options
 	done    func(SendResult)
-	// buildBody, if it is set, returns the request's body immediately before the message is sent. Its error refuses the request.
-	buildBody func() ([]byte, error)
 }
 
 // sendInOrder sends request after those of earlier calls, and calls done as awaitQueued does. It looks up
@@ -69,18 +66,11 @@ func (o *Outbox) sendPosted() {
 	o.member.Store.Prefetch(func() {
 		for _, posted := range batch {
 			o.member.Messages.GetByKey(posted.request.IdempotencyKey)
+			_, _ = o.prepareEvent(posted.request, posted.options) // startMessage repeats it
 		}
 	}, func() {
 		for _, posted := range batch {
-			if posted.buildBody != nil {
-				body, err := posted.buildBody()
-				if err != nil {
-					posted.done(SendResult{Err: err})
-					continue
-				}
-				posted.request.Body = body
-			}
-			status, err := o.StartMessage(posted.request)
+			status, err := o.startMessage(posted.request, posted.options)
 			o.awaitQueued(status, err, posted.done)
 		}
 		o.posted = slices.Clone(o.posted[len(batch):])
@@ -139,12 +129,10 @@ func (u User) AwaitMessage(ctx context.Context, id string, until message.State, 
 
 func (u User) getMessage(id string) (message.Status, error) {
 	status, err := u.Outbox.readMessageStatus(id)
-	// ResendMessage may return the incident log's copy, which no listing has.
-	isOwnCopy := status.SenderPhone == u.Phone && strings.HasPrefix(status.IdempotencyKey, AutomaticKeyPrefix+resendKeyPrefix)
 	switch {
 	case errors.Is(err, store.ErrCorrupt):
 		return status, fmt.Errorf("message %q %w: %w", id, ErrNotFound, err)
-	case errors.Is(err, store.ErrNotFound) || err == nil && !u.canSeeMessage(status) && !isOwnCopy:
+	case errors.Is(err, store.ErrNotFound) || err == nil && !u.canSeeMessage(status):
 		return status, fmt.Errorf("message %q %w in the outbox of %s", id, ErrNotFound, u.member.ID)
 	}
 	return status, err
@@ -219,8 +207,5 @@ func (o *Outbox) listSent(ctx context.Context, beforeID string, limit int, match
 // StartMessage sends a message. It must be called on the loop. It returns at once, and
 // Observer.OnSent follows the message.
 func (o *Outbox) StartMessage(request message.Request) (message.Status, error) {
-	if stampedFields[request.ContentType] != nil {
-		return o.sendStamped(request)
-	}
-	return o.member.Messages.Send(request)
+	return o.startMessage(request, replica.Options{})
 }

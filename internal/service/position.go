@@ -8,7 +8,6 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/geo"
-	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/mission/roster"
 	"github.com/vuhara/swarmnet/internal/protocol/presence"
 )
@@ -20,8 +19,6 @@ const (
 	firstPositionDelay = 3 * time.Second
 	// maxDevicePositionAge is how long a position from a browser counts as its user's present one.
 	maxDevicePositionAge = 2 * time.Minute
-	// MinMovementM exceeds the noise of two GPS fixes.
-	MinMovementM = 30.0
 )
 
 // PositionReport is the latest position of a handheld or a phone.
@@ -34,28 +31,6 @@ type PositionReport struct {
 	// ContactAge is the time since a phone's latest request to its handheld, as far as is known here. It is nil for a
 	// handheld, and for a phone that has made none since its handheld's start.
 	ContactAge *time.Duration
-	ReportID   string // of the handheld's report, or "" for another source; see CompareReportIDs
-}
-
-// ReportIDPrefix is the prefix of a PositionReport.ReportID for mesh.FormatItemID.
-const ReportIDPrefix = "p"
-
-// CompareReportIDs orders two reports of one run of a handheld. Any others are not comparable.
-func CompareReportIDs(first, second string) (order int, isComparable bool) {
-	firstOrigin, firstSequence, isValid := mesh.ParseItemID(ReportIDPrefix, first)
-	secondOrigin, secondSequence, _ := mesh.ParseItemID(ReportIDPrefix, second)
-	if !isValid || firstOrigin != secondOrigin {
-		return 0, false
-	}
-	return cmp.Compare(firstSequence, secondSequence), true
-}
-
-// formatReportID returns "" for a report that was not received.
-func formatReportID(report presence.Report) string {
-	if report.Sequence == 0 {
-		return ""
-	}
-	return mesh.FormatItemID(ReportIDPrefix, mesh.Peer{ID: report.Node, Incarnation: report.Incarnation}, report.Sequence)
 }
 
 // devicePosition is a position that a user's browser has reported.
@@ -73,6 +48,7 @@ type PositionTracker struct {
 	remote, storedRemote     *remotePosition
 	reservedRemote           *remotePosition // the latest storedRemote that was written with UseReserve
 	lastFix                  geo.Fix         // see getLastFix
+	lastFixAt                time.Duration   // zero before the first fix of this run
 	isMaydayLatest           bool            // the owner has sent a mayday, and no cancellation after it
 }
 
@@ -136,6 +112,19 @@ func (t *PositionTracker) publishPosition() {
 	}
 	t.getLastFix() // an outage may begin before a device reports
 	t.updateRemotePosition()
+	if t.remote == nil && !t.hasDevicePosition() && t.getReportedPosition("") != nil { // that is later, so the device's is no longer the last known one
+		t.deviceReport.Position = nil
+	}
+	const maxPositionRecipients = 64 // the traffic of a team grows with the square of its size
+	audience := t.handheld.GetRoster().GetAudience(t.member.ID)
+	t.member.Presence.SetAudience(audience[:min(len(audience), maxPositionRecipients)])
+	if err := t.member.Presence.Publish(t.buildReport()); err != nil {
+		t.service.config.Logger.Warn("position was not published", "handheld", t.member.ID, "error", err)
+	}
+}
+
+// buildReport returns the present positions of the handheld and its phones, or else the last known ones with their ages.
+func (t *PositionTracker) buildReport() presence.Report {
 	report := presence.Report{Callsign: t.deviceReport.DeviceCallsign, Phones: t.listOwnPhones()}
 	report.Phones = report.Phones[:min(len(report.Phones), presence.MaxPhoneCount)] // an earlier release could pair more
 	if t.remote != nil && !t.hasDevicePosition() {
@@ -143,22 +132,16 @@ func (t *PositionTracker) publishPosition() {
 		report.Callsign = t.remote.Callsign
 	} else if position := t.getReportedPosition(""); position != nil {
 		report.Position, report.HasPosition = t.projectPosition(*position), true
-		if !t.hasDevicePosition() { // position is later, so the device's is no longer the last known one
-			t.deviceReport.Position = nil
-		}
 	} else if stale := t.deviceReport.Position; stale != nil { // a later mayday needs the last known position
 		report.Position, report.HasPosition, report.Age = t.projectPosition(*stale), true, t.handheld.getNow()-t.deviceTime
+	} else if t.lastFixAt > 0 {
+		report.Position, report.HasPosition, report.Age = t.lastFix.Position, true, t.handheld.getNow()-t.lastFixAt
 	}
 	for index := range report.Phones {
 		report.Phones[index].Age -= report.Age
 		report.Phones[index].ContactAge -= report.Age
 	}
-	const maxPositionRecipients = 64 // the traffic of a team grows with the square of its size
-	audience := t.handheld.GetRoster().GetAudience(t.member.ID)
-	t.member.Presence.SetAudience(audience[:min(len(audience), maxPositionRecipients)])
-	if err := t.member.Presence.Publish(report); err != nil {
-		t.service.config.Logger.Warn("position was not published", "handheld", t.member.ID, "error", err)
-	}
+	return report
 }
 
 func (t *PositionTracker) listOwnPhones() (phones []presence.Phone) {
@@ -193,15 +176,6 @@ func (t *PositionTracker) SetDeviceReport(report PositionReport, positionLifetim
 	})
 }
 
-// getOwnReport returns the Position and the ReportID of the latest report about phone, or about the owner for "".
-func (t *PositionTracker) getOwnReport(phone string) PositionReport {
-	report := PositionReport{Position: t.getReportedPosition(phone)}
-	if t.member.Presence != nil {
-		report.ReportID = formatReportID(presence.Report{Node: t.member.ID, Incarnation: t.member.Environment.Self.Incarnation, Sequence: t.member.Presence.GetSequence()})
-	}
-	return report
-}
-
 // GetReportedPosition returns the position that a mayday of the user would have as its client.Mayday.SenderStart, or nil.
 func (u User) GetReportedPosition(ctx context.Context) (*client.Position, error) {
 	return callOnLoop(ctx, u.Positions.service, func() (*client.Position, error) { return u.Positions.getReportedPosition(u.Phone), nil })
@@ -229,18 +203,33 @@ func (t *PositionTracker) ListPositions(ctx context.Context) ([]PositionReport, 
 		}
 		return t.member.Presence.List(), nil
 	})
+	return t.describeReports(received, presence.Report{Node: t.member.ID, Phones: ownPhones}), err
+}
+
+// ListOwnPositions returns the report of this handheld and those of its phones, as other handhelds would now get them.
+func (t *PositionTracker) ListOwnPositions(ctx context.Context) ([]PositionReport, error) {
+	own, err := callOnLoop(ctx, t.service, func() (presence.Report, error) {
+		t.getLastFix()
+		t.updateRemotePosition()
+		return t.buildReport(), nil
+	})
+	own.Node = t.member.ID
+	return t.describeReports([]presence.Report{own}, presence.Report{}), err
+}
+
+// describeReports returns the handhelds of received, and then their phones and those of own.
+func (t *PositionTracker) describeReports(received []presence.Report, own presence.Report) (reports []PositionReport) {
 	roster := t.handheld.GetRoster()
-	var reports []PositionReport
 	for _, report := range received {
-		described := PositionReport{Contact: roster.GetContact(report.Node), DeviceCallsign: report.Callsign, Age: report.Age, ReportID: formatReportID(report)}
+		described := PositionReport{Contact: roster.GetContact(report.Node), DeviceCallsign: report.Callsign, Age: report.Age}
 		if report.HasPosition {
 			described.Position = t.unprojectPoint(report.Position)
 		}
 		reports = append(reports, described)
 	}
-	for _, report := range append(received, presence.Report{Node: t.member.ID, Phones: ownPhones}) {
+	for _, report := range append(received, own) {
 		for _, phone := range report.Phones {
-			described := PositionReport{Contact: roster.GetPhone(report.Node, phone.Callsign), Age: report.Age + phone.Age, ReportID: formatReportID(report)}
+			described := PositionReport{Contact: roster.GetPhone(report.Node, phone.Callsign), Age: report.Age + phone.Age}
 			if phone.HasContact {
 				described.ContactAge = new(report.Age + phone.ContactAge)
 			}
@@ -251,5 +240,5 @@ func (t *PositionTracker) ListPositions(ctx context.Context) ([]PositionReport, 
 			reports = append(reports, described)
 		}
 	}
-	return reports, err
+	return reports
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/service"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/live/inprocess"
 )
 
@@ -51,8 +50,7 @@ type interruptedNavigator struct {
 
 func (n interruptedNavigator) GetFix() geo.Fix { return geo.Fix{Valid: n.hasFix.Load()} }
 
-func TestKnownIssueGPSOutageErasesTheLastKnownPosition(t *testing.T) {
-	knownissue.Expect(t, "a report during a GPS outage does not repeat the handheld's last fix")
+func TestGPSOutageKeepsTheLastKnownPosition(t *testing.T) {
 	var hasFix atomic.Bool
 	hasFix.Store(true)
 	swarm := inprocess.Start(t, inprocess.Options{Adapt: func(member *service.Member) { member.Navigator = interruptedNavigator{member.Navigator, &hasFix} }})

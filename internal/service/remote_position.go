@@ -2,12 +2,11 @@ package service
 
 import (
 	"encoding/json"
-	"slices"
 	"time"
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/geo"
-	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/mission/fold"
 	"github.com/vuhara/swarmnet/internal/store"
 )
 
@@ -27,7 +26,7 @@ type remotePosition struct {
 // getLastFix returns the latest valid fix of this run, or else the one that remote has stored, or an invalid one.
 func (t *PositionTracker) getLastFix() geo.Fix {
 	if fix := t.member.Navigator.GetFix(); fix.Valid {
-		t.lastFix = fix
+		t.lastFix, t.lastFixAt = fix, max(1, t.handheld.getNow())
 	}
 	return t.lastFix
 }
@@ -35,7 +34,7 @@ func (t *PositionTracker) getLastFix() geo.Fix {
 // hasLeft reports whether the last fix of the handheld is away from point.
 func (t *PositionTracker) hasLeft(point geo.Point) bool {
 	fix := t.getLastFix()
-	return fix.Valid && fix.Position.Distance(point) >= MinMovementM
+	return fix.Valid && fix.Position.Distance(point) >= fold.MinMovementM
 }
 
 // isOwnerAtRemoteDevice reports whether an attached TAK device is away from the handheld, and the handheld has not moved since that report.
@@ -43,17 +42,10 @@ func (t *PositionTracker) isOwnerAtRemoteDevice() bool {
 	return t.hasDevicePosition() && t.remote != nil && !t.hasLeft(t.remote.Handheld)
 }
 
-// hasMayday reports whether the owner has a mayday that is neither cancelled nor closed, also before History has applied it.
+// hasMayday reports whether the owner has a mayday that is neither cancelled nor closed, or may have one.
 func (t *PositionTracker) hasMayday() bool {
-	stamper := &t.handheld.Outbox.stamper
-	if stamper.History == nil {
-		return t.isMaydayLatest
-	}
-	openIDs, appliedSequence := stamper.History.ListOpenMaydayIDs(t.handheld.GetContact().Address())
-	return len(openIDs) > 0 || t.isMaydayLatest && (appliedSequence == 0 || slices.ContainsFunc(stamper.MaydayIDs[""], func(text string) bool {
-		id, err := message.ParseID(text)
-		return err == nil && id.Sequence > appliedSequence
-	}))
+	openIDs, err := t.handheld.Log.replica.ListOpenMaydayIDs("")
+	return len(openIDs) > 0 || err != nil
 }
 
 // recordMayday takes the body of each new mayday or cancellation of the owner.
@@ -99,7 +91,7 @@ func (t *PositionTracker) storeRemotePosition(position *remotePosition) {
 		operation.Value = encodeRecord(position)
 		// Only a movement uses the reserve of a full disk, which the reports of a resting device would exhaust.
 		operation.UseReserve = t.storedRemote == nil ||
-			max(t.reservedRemote.Device.Distance(position.Device), t.reservedRemote.Handheld.Distance(position.Handheld)) >= MinMovementM
+			max(t.reservedRemote.Device.Distance(position.Device), t.reservedRemote.Handheld.Distance(position.Handheld)) >= fold.MinMovementM
 	}
 	if operation.UseReserve {
 		t.reservedRemote = position

@@ -10,6 +10,8 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/mission/event"
+	"github.com/vuhara/swarmnet/internal/mission/replica"
 	"github.com/vuhara/swarmnet/internal/mission/roster"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 )
@@ -97,7 +99,7 @@ func getResendKey(first message.ID, recipient mesh.NodeID) string {
 	return fmt.Sprint(resendKeyPrefix, first, "/", recipient)
 }
 
-// listCopies returns the messages that ResendMessage and the incident log have made of first. Their recipients have replaced other handhelds.
+// listCopies returns the messages that are copies of first. Their recipients have replaced other handhelds.
 func (o *Outbox) listCopies(ctx context.Context, first message.ID) ([]message.Status, error) {
 	recipients := o.handheld.GetRoster().ListSuccessors()
 	return readOnLoop(ctx, o.handheld, func() (copies []message.Status, _ error) {
@@ -112,24 +114,30 @@ func (o *Outbox) listCopies(ctx context.Context, first message.ID) ([]message.St
 	})
 }
 
-// NewAutomaticCopyRequests returns the requests that give original to recipients. Each replacement gets its own,
-// under a key that ResendMessage finds. The request for the other recipients has no key.
-func NewAutomaticCopyRequests(r *roster.Roster, original message.Status, recipients []mesh.NodeID) (requests []message.Request) {
-	var others []mesh.NodeID
-	successors := r.ListSuccessors()
+// CopyToLaterMembers gives the mayday id to the inboxes of the handhelds that were enrolled after it: to all if it went to
+// all hands, and otherwise to the replacements of its recipients. It serves the programs that read only the inbox, since
+// the mission log needs no copy. It does nothing if the outbox lacks id.
+func (o *Outbox) CopyToLaterMembers(ctx context.Context, id message.ID) error {
+	original, err := readOnLoop(ctx, o.handheld, func() (message.Status, error) {
+		sent, _ := o.member.Messages.ReadStatus(id.String())
+		return sent, nil
+	})
+	contacts := o.handheld.GetRoster()
+	recipients := contacts.ListReplacements(original.Audience)
+	if original.Channel == message.AllHands {
+		recipients = event.ListMembers(contacts, event.All)
+	}
+	audience := slices.Sorted(slices.Values(original.Audience))
 	for _, recipient := range recipients {
-		if !slices.Contains(successors, recipient) {
-			others = append(others, recipient)
-			continue
+		if _, hasOriginal := slices.BinarySearch(audience, recipient); err == nil && !hasOriginal && recipient != id.Sender.ID && contacts.IsEnrolled(recipient) {
+			request := NewCopyRequest(contacts, original, []mesh.NodeID{recipient})
+			request.IdempotencyKey = AutomaticKeyPrefix + getResendKey(id, recipient)
+			if _, err = o.SendMessage(ctx, request); errors.Is(err, message.ErrKeyConflict) {
+				err = nil
+			}
 		}
-		request := NewCopyRequest(r, original, []mesh.NodeID{recipient})
-		request.IdempotencyKey = AutomaticKeyPrefix + getResendKey(getFirstID(original), recipient)
-		requests = append(requests, request)
 	}
-	if others != nil {
-		requests = append(requests, NewCopyRequest(r, original, others))
-	}
-	return requests
+	return err
 }
 
 // NewCopyRequest returns a request without an idempotency key that gives original to further recipients.
@@ -137,6 +145,9 @@ func NewAutomaticCopyRequests(r *roster.Roster, original message.Status, recipie
 func NewCopyRequest(r *roster.Roster, original message.Status, recipients []mesh.NodeID) message.Request {
 	request := message.Request{Content: original.Content, Recipients: recipients, Address: getFirstID(original).String()}
 	request.Body = BuildCopyBody(original)
+	if original.ContentType == client.ContentTypeResponse && original.Event == nil { // only its body can name a response of an earlier release
+		request.Body = replica.SetField(request.Body, "action_id", getFirstID(original).String())
+	}
 	if len(request.Body) > message.MaxBodyBytes {
 		request.Body = original.Body
 	}
@@ -145,4 +156,20 @@ func NewCopyRequest(r *roster.Roster, original message.Status, recipients []mesh
 	}
 	request.RecipientPhones, request.NamedPhones = r.ReplacePhones(original.RecipientPhones, recipients), r.ReplacePhones(original.NamedPhones, recipients)
 	return request
+}
+
+// BuildCopyBody returns the body of a copy of the message original, which names that message.
+func BuildCopyBody(original message.Status) []byte {
+	if original.ContentType == client.ContentTypeMayday || original.ContentType == client.ContentTypeSurvivor {
+		return event.MarkAsRepeat(original.Body, getFirstID(original))
+	}
+	return original.Body
+}
+
+// getFirstID returns the ID of the message of which sent is a copy, or else its own.
+func getFirstID(sent message.Status) message.ID {
+	if id, err := message.ParseID(sent.Address); err == nil {
+		return id
+	}
+	return sent.ID
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/ordered"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
+	"github.com/vuhara/swarmnet/internal/mission/replica"
 	"github.com/vuhara/swarmnet/internal/protocol/attachment"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
@@ -38,7 +39,7 @@ func (r *Reporter) observeReports() {
 	r.member.Messages.Observe(func(status message.Status) {
 		if id, isReport := strings.CutPrefix(status.IdempotencyKey, reportKeyPrefix); isReport {
 			r.handheld.Jobs.waiters.notifyWaiters(id)
-		} else if status.ContentType == client.ContentTypeSurvivor && isCopy(status.Request) {
+		} else if status.ContentType == client.ContentTypeSurvivor && replica.IsCopy(status.Request) {
 			r.handheld.Jobs.waiters.notifyAll()
 		}
 		if status.State.IsFinal() {
@@ -197,7 +198,7 @@ func (r *Reporter) sendReport(report *preparedReport) {
 		r.unblockReport(id)
 		return
 	}
-	if isCopy(request) && len(request.Recipients) == 0 {
+	if replica.IsCopy(request) && len(request.Recipients) == 0 {
 		r.unblockReport(id)
 		r.awaitPost(report.final)
 		return
@@ -233,7 +234,7 @@ type SentReport struct {
 }
 
 func (r *Reporter) notifyReportObserver(sent SentReport) {
-	if observe := r.service.config.Observer.OnReport; observe != nil && !isCopy(sent.Request) {
+	if observe := r.service.config.Observer.OnReport; observe != nil && !replica.IsCopy(sent.Request) {
 		observe(r.member.ID, sent)
 	}
 }
@@ -251,7 +252,7 @@ func (r *Reporter) recordReport(final job.Status, sent message.Status) {
 	r.handheld.Jobs.updateNote(final.ID, func(note *Note) {
 		note.IsReported, note.IsReportMissed = note.IsReported || !isCamera, false
 		note.ReportMessageID = getFirstID(sent).String()
-		if isCopy(sent.Request) {
+		if replica.IsCopy(sent.Request) {
 			note.ReportCopyID = sent.ID.String()
 		}
 	}, func() {

@@ -23,6 +23,8 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/identity"
+	"github.com/vuhara/swarmnet/internal/mission/event"
+	"github.com/vuhara/swarmnet/internal/mission/replica"
 	"github.com/vuhara/swarmnet/internal/mission/roster"
 	"github.com/vuhara/swarmnet/internal/node/assembly"
 	"github.com/vuhara/swarmnet/internal/protocol/attachment"
@@ -94,6 +96,8 @@ type Member struct {
 	Messages    Messages
 	Attachments *attachment.Endpoint
 	Links       Links
+	Network     replica.Network
+	Signer      event.Signer // the handheld's own keyring
 	Navigator   geo.Navigator
 	// Presence shares the handheld's position with its team and the command post. It is nil in a
 	// benchmark, whose scenario defines all of the load.
@@ -107,7 +111,7 @@ type Member struct {
 func NewMember(config assembly.Config, node *assembly.Handheld) Member {
 	return Member{
 		ID: config.Environment.Self.ID, Environment: config.Environment, Jobs: node.Jobs, Messages: node.Messages,
-		Attachments: node.Attachments, Links: node.Router, Navigator: config.Navigator, Store: config.Store,
+		Attachments: node.Attachments, Links: node.Router, Network: node.Router, Signer: node.Keyring, Navigator: config.Navigator, Store: config.Store,
 	}
 }
 

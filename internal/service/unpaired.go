@@ -18,9 +18,6 @@ import (
 	"github.com/vuhara/swarmnet/internal/store"
 )
 
-// errNoticePending keeps the log's read cursor before a delivery whose notice a restart would have to send.
-var errNoticePending = errors.New("a notice about an unpaired phone is not yet on the handheld's disk")
-
 // isShownToOwner reports whether the owner stands in for an addressee that is not paired. Somebody must see a
 // mayday and the answer to one.
 func isShownToOwner(content message.Content) bool {

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/mission/event"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 )
 
@@ -35,8 +36,18 @@ func (i *Inbox) ListAddressees(delivery message.Delivery) (phones []string) {
 	return phones
 }
 
+// isForFormerTeam reports whether delivery is an update for an assigned team that this handheld has left. A command
+// post that has missed the move sends it, and it may quote a private text.
+func (u User) isForFormerTeam(delivery message.Delivery) bool {
+	if delivery.ContentType != client.ContentTypeResponse {
+		return false
+	}
+	update, _, _ := event.Describe(delivery.Content)
+	return update.Kind == event.KindUpdate && event.NewMembership(u.GetRoster(), nil, u.member.ID).HasLeft(update.AssigneeAddress)
+}
+
 func (u User) canSeeDelivery(delivery message.Delivery) bool {
-	if isInternal(delivery.Content) {
+	if isInternal(delivery.Content) || u.isForFormerTeam(delivery) {
 		return false
 	}
 	if addressees := u.Inbox.ListAddressees(delivery); addressees != nil {
@@ -88,8 +99,8 @@ func (i *Inbox) listOptionalReaders(delivery message.Delivery) (readers []string
 	return readers
 }
 
-// RegisterLog makes the incident log a reader of every inbox entry.
-func (i *Inbox) RegisterLog(ctx context.Context) error {
+// registerLog makes the incident log a reader of every inbox entry.
+func (i *Inbox) registerLog(ctx context.Context) error {
 	if err := i.recoverNotices(ctx); err != nil {
 		return err
 	}

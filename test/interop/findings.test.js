@@ -115,7 +115,7 @@ test("closes the rest of the batch as one, and keeps the confirmed findings", as
 test("shows the crops of real scans, and withdraws their batch as one", async () => {
   const [post, sender] = [await openConsole(swarm), await openRescuerPage(swarm, "h16")];
   const buffer = readFileSync(getImagePath("person-24px.jpg"));
-  await sender.setInputFiles("#scan-files", ["a.jpg", "b.jpg", "c.jpg"].map((name) => ({ name, mimeType: "image/jpeg", buffer })));
+  await sender.setInputFiles("#scan-files", ["a.jpg", "b.jpg", "c.jpg"].map((name) => ({ name, mimeType: "image/jpeg", buffer: Buffer.concat([buffer, Buffer.from(name)]) }))); // equal images are one finding
   await expectScanned(sender, /^3 with people$/);
   await pressButton(post.locator(".entry", { hasText: "Batch of 3 findings from h16" }), "Review");
   await expectText(post, "3 to review in one batch");

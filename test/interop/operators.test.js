@@ -73,7 +73,7 @@ test("keeps an assignment when an operator who has not seen it acknowledges", as
   await sendResponse(incident, { status: "assigned", assignee: "h6" });
   await Promise.all([page.waitForResponse("**/responses"), pressButton(page.locator("#pinned"), "Acknowledge")]);
   const { status, assignee, actions } = await awaitIncident("q=h5");
-  assert.deepEqual([status, assignee, actions.length], ["assigned", "h6", 2]);
+  assert.deepEqual([status, assignee, actions.length], ["assigned", "h6", 1]);
 });
 
 test("tells an assignee where the sender has moved, and to stop after a withdrawal", async () => {

@@ -1,7 +1,7 @@
 package incident
 
 import (
-	"fmt"
+	"cmp"
 	"slices"
 	"strings"
 	"unicode"
@@ -9,59 +9,69 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/vuhara/swarmnet/client"
-	"github.com/vuhara/swarmnet/internal/base/geo"
-	"github.com/vuhara/swarmnet/internal/base/mesh"
-	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/mission/event"
+	"github.com/vuhara/swarmnet/internal/mission/fold"
 )
 
 // entry is the part of an incident that the index holds, so that a query reads only the records of its results.
 // It is immutable.
 type entry struct {
-	id, kind, state   string
-	status            client.ResponseStatus
-	verdict           client.Verdict
-	address           string
-	assigneeAddress   string
-	batchID           string // see Incident.getBatchID
-	text              string // folded, for searches
-	at                *Point
-	probability       float64
-	order             float64 // see getOrder
-	readers           []string
-	answered          []string // see Incident.listAnswered
-	keys              []string // see Incident.listKeys
-	groupKeys         []string // see Incident.listGroupKeys
-	assignees         []string // see Incident.listAssignees
-	actionID          string   // of the deciding action, if the incident has a Briefing
-	markerVersion     int64
-	author            mesh.NodeID
-	deletedBy         mesh.NodeID
-	hasEndState       bool // see Briefing.EndState
-	hasEdits          bool // see Incident.Edits
-	isDeletionPrivate bool
-	isEndUnannounced  bool
-	people            []groundPoint
-	revision          uint64
-	cursor            uint64
-	sizeBytes         int64  // an estimate of the record's
-	changeNumber      uint64 // the index's changeCount at the entry's creation
-	isFull            bool   // it takes no further sighting
-	isOwn             bool   // this handheld sent one of its messages
+	id, kind, state string
+	status          client.ResponseStatus
+	verdict         client.Verdict
+	address         string
+	assigneeAddress string
+	batchID         string // see fold.Incident.GetBatchID
+	text            string // folded, for searches
+	at              *fold.Point
+	probability     float64
+	tieBreak        tieBreak
+	keys            []string // the IDs of its roots, apart from id
+	revision        uint64
+	cursor          uint64
+
+	// The remaining fields are not on a page.
+	order        float64 // see getOrder
+	readers      []string
+	answered     []string // the addresses on this handheld that its actions concern
+	isAssigned   bool     // its deciding action is open and has an assignee
+	changeNumber uint64   // the index's changeCount at its latest change
 }
 
-func (e *entry) isOpen() bool { return e.state == StateActive && e.status != client.ResponseClosed }
+// tieBreak orders findings of equal rank. It is zero for another incident.
+type tieBreak struct {
+	confidence  float32
+	personCount int32
+	sentMS      int64
+}
 
-func (e *entry) isVisibleTo(phone string) bool {
-	return hasReader(e.readers, phone)
+func (e *entry) isOpen() bool {
+	return e.state == fold.StateActive && e.status != client.ResponseClosed
+}
+
+func (e *entry) isVisibleTo(phone string) bool { return fold.HasReader(e.readers, phone) }
+
+// isResident reports whether the entry stays in memory. A page has only findings that concern no person in particular.
+func (e *entry) isResident() bool {
+	return e.kind != fold.KindSurvivor || e.readers != nil || e.answered != nil || e.isAssigned
+}
+
+// clone returns an entry that shares no memory with a page.
+func (e *entry) clone() *entry {
+	copied := &entry{id: strings.Clone(e.id), revision: e.revision}
+	for _, key := range e.keys {
+		copied.keys = append(copied.keys, strings.Clone(key))
+	}
+	return copied
 }
 
 // getRank orders incidents by importance. A survivor incident's rank is its probability until it has a verdict
 // or an assignee.
 func (e *entry) getRank() float64 {
 	switch {
-	case e.kind == KindMayday:
+	case e.kind == fold.KindMayday:
 		return 4
-	case e.kind == KindMessage && e.status == client.ResponseNew:
+	case e.kind == fold.KindMessage && e.status == client.ResponseNew:
 		return 3
 	case e.verdict == client.VerdictNotPerson:
 		return 0
@@ -77,106 +87,6 @@ func (e *entry) getOrder() float64 {
 		return -1
 	}
 	return e.getRank()
-}
-
-// index finds incidents by key and by location.
-type index struct {
-	entries     []*entry       // in no order
-	slots       map[string]int // indexes into entries, by incident ID
-	byKey       map[string]*entry
-	groups      map[string][]*entry   // by entry.groupKeys, least recently indexed first
-	cells       map[gridCell][]*entry // the survivor incidents that take sightings, by the cells of their people
-	evicted     evictedIndex
-	changeCount uint64
-	sizeBytes   int64 // of all entries, including the evicted ones
-}
-
-func getMaydayKey(address string) string { return "mayday/" + address }
-
-func getJobKey(address, jobID string) string { return fmt.Sprintf("job/%s/%.200s", address, jobID) }
-
-// getAnyPhoneAddress stands for all phones of handheld in a job key.
-func getAnyPhoneAddress(handheld mesh.NodeID) string { return "@" + handheld.String() }
-
-// hasAuthor reports whether one of handhelds sent the incident, its deletion or one of its sightings.
-func (e *entry) hasAuthor(handhelds []mesh.NodeID) bool {
-	return slices.Contains(handhelds, e.author) || slices.Contains(handhelds, e.deletedBy) || e.kind == KindSurvivor && slices.ContainsFunc(e.groupKeys, func(jobKey string) bool {
-		id, err := mesh.ParseNodeID(strings.TrimPrefix(strings.SplitN(jobKey, "/", 3)[1], "@"))
-		return err == nil && slices.Contains(handhelds, id)
-	})
-}
-
-// listKeys returns the message IDs, besides its own ID, by which later messages find the incident.
-func (i *Incident) listKeys() (keys []string) {
-	for _, id := range i.MessageIDs {
-		if id != i.ID && i.Kind != KindReference {
-			keys = append(keys, id)
-		}
-	}
-	return keys
-}
-
-// listGroupKeys returns the names by which a cancellation, a withdrawal or a copy finds the incident and others.
-func (i *Incident) listGroupKeys() (keys []string) {
-	for _, seen := range i.Sightings {
-		keys = getUnion(keys, seen.listJobKeys())
-	}
-	if i.Kind == KindMayday {
-		keys = append(keys, getMaydayKey(i.Address))
-	}
-	if i.Kind == KindMessage && i.IsOpen() && len(i.MessageIDs) == 1 {
-		keys = append(keys, getTextKey(i.Address, i.Text, i.IsImported))
-	}
-	return keys
-}
-
-func (i *Incident) estimateBytes() int64 {
-	const objectBytes, personBytes = 500, 150
-	sizeBytes := objectBytes*(1+len(i.Sightings)+len(i.Maydays)+len(i.Actions)) + len(i.Name) + len(i.Text) + len(i.LatestText) + countTextBytes(i.Maydays)
-	for _, seen := range i.Sightings {
-		sizeBytes += personBytes * len(seen.People)
-	}
-	return int64(sizeBytes)
-}
-
-func newEntry(record *Incident, self mesh.NodeID, origin geo.Origin) *entry {
-	added := &entry{
-		id: record.ID, kind: record.Kind, state: record.State, status: record.Status, verdict: record.Verdict, address: record.Address,
-		assigneeAddress: record.AssigneeAddress, batchID: record.getBatchID(), at: record.At, probability: record.Probability, readers: record.Readers,
-		answered: record.listAnswered(), keys: record.listKeys(), revision: record.Revision, cursor: record.Cursor,
-		isFull: len(record.Sightings) >= maxIncidentMessages, isOwn: record.SenderID == self, sizeBytes: record.estimateBytes(),
-		groupKeys: record.listGroupKeys(), assignees: record.listAssignees(), author: record.SenderID, isEndUnannounced: record.isEndUnannounced(),
-		deletedBy: record.DeletedBy, hasEdits: record.Edits != nil, isDeletionPrivate: record.IsDeletionPrivate,
-	}
-	if record.Briefing != nil {
-		added.actionID, added.hasEndState = getLast(record.Actions).MessageID, record.Briefing.EndState != ""
-	}
-	if record.Kind == KindMarker {
-		added.markerVersion = record.GetMarker().Version
-	}
-	if record.Kind == KindReference {
-		if id, err := message.ParseID(record.getLatestMessageID()); err == nil {
-			added.author = id.Sender.ID
-		}
-	}
-	texts := []string{record.Callsign, formatTeam(record.Team), record.Name, record.Text, record.Assignee, record.AssigneeAddress}
-	for _, taken := range record.Actions {
-		texts = append(texts, taken.Text)
-	}
-	for _, seen := range record.Sightings {
-		texts, added.isOwn = append(texts, seen.Callsign, formatTeam(seen.Team), seen.ImageName), added.isOwn || seen.SenderID == self
-	}
-	added.text = foldText(strings.Join(getUnion(nil, texts), "\x00"))
-	if record.Marker != nil && record.Marker.CoTType == client.CoTTypeCasevac {
-		added.probability = 1
-	}
-	added.order = added.getOrder()
-	if added.isOpen() && !added.isFull {
-		for _, tracked := range listPeople(record.Sightings) {
-			added.people = append(added.people, newGroundPoint(origin, tracked.Position))
-		}
-	}
-	return added
 }
 
 // formatTeam returns a team's name as the pages show it.
@@ -197,76 +107,104 @@ func foldText(text string) string {
 	}, norm.NFKD.String(text))
 }
 
-// findEntry returns the entry that has key as its ID or among its keys, or nil. It omits the evicted ones.
-func (x *index) findEntry(key string) *entry {
-	if slot, isFound := x.slots[key]; isFound {
-		return x.entries[slot]
+// listAnswered returns the addresses that the actions concern: the senders and every assignee. A finding that
+// is only closed, without a word, concerns nobody.
+func listAnswered(record *fold.Incident) (addresses []string) {
+	isAnswer := func(taken fold.Action) bool {
+		return record.Kind != fold.KindSurvivor || taken.Status != client.ResponseClosed || taken.Text != ""
 	}
-	return x.byKey[key]
+	if !slices.ContainsFunc(record.Actions, isAnswer) {
+		return nil
+	}
+	if record.Kind != fold.KindReference {
+		addresses = append(addresses, record.Address)
+	}
+	for _, seen := range record.Sightings {
+		addresses = appendDistinct(addresses, seen.Address)
+	}
+	for _, taken := range record.Actions {
+		addresses = appendDistinct(addresses, taken.AssigneeAddress)
+	}
+	return addresses
 }
 
-func (x *index) setEntry(added *entry) {
-	x.changeCount++
-	added.changeNumber = x.changeCount
-	x.linkEntry(added)
+func newEntry(record *fold.Incident, view fold.Viewpoint) *entry {
+	added := &entry{
+		id: record.ID, kind: record.Kind, state: record.State, status: record.Status, verdict: record.Verdict, address: record.Address,
+		assigneeAddress: record.AssigneeAddress, batchID: record.GetBatchID(), at: record.At, probability: record.Probability, readers: record.Readers,
+		revision: record.Revision, cursor: record.Cursor, isAssigned: record.Assignee != "" && record.Status != client.ResponseClosed,
+		keys: slices.DeleteFunc(listRootIDs(record), func(id string) bool { return id == record.ID }),
+	}
+	for _, address := range listAnswered(record) {
+		if scope := event.ParseScope(address); event.Intersects(view.Membership.Past, scope) || added.isAssigned && address == record.AssigneeAddress {
+			added.answered = append(added.answered, address)
+		}
+	}
+	if record.Kind == fold.KindSurvivor {
+		added.tieBreak = tieBreak{float32(record.Confidence), int32(record.DetectionCount), record.SentAt.UnixMilli()}
+	}
+	shared := record.RestrictToReader(func([]string) bool { return false }) // a search must not reveal a text to another reader
+	texts := appendDistinct(nil, record.Callsign, formatTeam(record.Team), record.Name, shared.Text, record.Assignee, record.AssigneeAddress)
+	for _, taken := range record.Actions {
+		texts = appendDistinct(texts, taken.Text)
+	}
+	for _, seen := range record.Sightings {
+		texts = appendDistinct(texts, seen.Callsign, formatTeam(seen.Team), seen.ImageName)
+	}
+	added.text = foldText(strings.Join(texts, "\x00"))
+	if record.Marker != nil && record.Marker.CoTType == client.CoTTypeCasevac {
+		added.probability = 1
+	}
+	added.order = added.getOrder()
+	return added
 }
 
-func (x *index) linkEntry(added *entry) {
-	x.sizeBytes += added.sizeBytes
-	slot, isFound := x.slots[added.id]
-	if isFound {
-		x.unlinkEntry(x.entries[slot])
-		x.entries[slot] = added
-	} else {
-		x.slots[added.id], x.entries = len(x.entries), append(x.entries, added)
+// index holds the resident entries, and the outlines of the pages that have the others.
+type index struct {
+	byID, byKey map[string]*entry
+	// openByAddress holds the open maydays and urgent messages, which follow the position of their sender.
+	openByAddress map[string][]*entry
+	outlines      []*pageOutline // ascending; an element is replaced and never modified
+	changeCount   uint64
+}
+
+func newIndex() index {
+	return index{byID: map[string]*entry{}, byKey: map[string]*entry{}, openByAddress: map[string][]*entry{}}
+}
+
+// findEntry returns the resident entry that has key as its ID or among its keys, or nil.
+func (x *index) findEntry(key string) *entry { return cmp.Or(x.byID[key], x.byKey[key]) }
+
+func (x *index) getRecordKey(id string) string {
+	if x.byID[id] != nil {
+		return residentPrefix + id
 	}
+	return findingPrefix + id
+}
+
+func (x *index) setEntry(added *entry, changeNumber uint64) {
+	x.removeEntry(added.id)
+	added.changeNumber, x.byID[added.id] = changeNumber, added
 	for _, key := range added.keys {
 		x.byKey[key] = added
 	}
-	for _, key := range added.groupKeys {
-		x.groups[key] = append(x.groups[key], added)
-	}
-	for _, person := range added.people {
-		if cell := getMatchCell(person); getLast(x.cells[cell]) != added {
-			x.cells[cell] = append(x.cells[cell], added)
-		}
-	}
-}
-
-func (x *index) deleteEntry(id string) {
-	if _, isFound := x.slots[id]; isFound {
-		x.changeCount++
-		x.removeEntry(id)
+	if added.isOpen() && (added.kind == fold.KindMayday || added.kind == fold.KindMessage) {
+		x.openByAddress[added.address] = append(x.openByAddress[added.address], added)
 	}
 }
 
 func (x *index) removeEntry(id string) {
-	slot := x.slots[id]
-	x.unlinkEntry(x.entries[slot])
-	last := getLast(x.entries)
-	x.entries[slot], x.slots[last.id] = last, slot
-	x.entries = slices.Delete(x.entries, len(x.entries)-1, len(x.entries))
-	delete(x.slots, id)
-}
-
-func (x *index) unlinkEntry(removed *entry) {
-	x.sizeBytes -= removed.sizeBytes
+	removed := x.byID[id]
+	if removed == nil {
+		return
+	}
+	delete(x.byID, id)
 	for _, key := range removed.keys {
 		if x.byKey[key] == removed {
 			delete(x.byKey, key)
 		}
 	}
-	for _, key := range removed.groupKeys {
-		unlinkMember(x.groups, key, removed)
-	}
-	for _, person := range removed.people {
-		unlinkMember(x.cells, getMatchCell(person), removed)
-	}
-}
-
-func unlinkMember[Key comparable](sets map[Key][]*entry, key Key, removed *entry) {
-	sets[key] = slices.DeleteFunc(sets[key], func(other *entry) bool { return other == removed })
-	if len(sets[key]) == 0 {
-		delete(sets, key)
+	if x.openByAddress[removed.address] = slices.DeleteFunc(x.openByAddress[removed.address], func(other *entry) bool { return other == removed }); len(x.openByAddress[removed.address]) == 0 {
+		delete(x.openByAddress, removed.address)
 	}
 }

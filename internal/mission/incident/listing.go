@@ -10,6 +10,7 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/geo"
+	"github.com/vuhara/swarmnet/internal/mission/fold"
 	"github.com/vuhara/swarmnet/internal/service"
 )
 
@@ -18,22 +19,10 @@ const readChunkLength = 200
 
 // List is one page of a listing.
 type List struct {
-	Incidents  []*Incident `json:"incidents"`
-	MatchCount int         `json:"match_count"`           // on all pages; a batch counts once in a grouped listing
-	NextBefore uint64      `json:"next_before,omitempty"` // continues a listing in the order of change
+	Incidents  []*fold.Incident `json:"incidents"`
+	MatchCount int              `json:"match_count"`           // on all pages; a batch counts once in a grouped listing
+	NextBefore uint64           `json:"next_before,omitempty"` // continues a listing in the order of change
 }
-
-// Batch describes the matching incidents of one sender's batch of images.
-type Batch struct {
-	ID            string  `json:"id"`
-	IncidentCount int     `json:"incident_count"`
-	OpenCount     int     `json:"open_count"`
-	LikelyCount   int     `json:"likely_count"` // the open ones of at least AlarmProbability
-	Probability   float64 `json:"probability"`  // the highest
-	Revision      uint64  `json:"revision"`     // the highest
-}
-
-func isNil(record *Incident) bool { return record == nil }
 
 func compareByChange(a, b *entry) int { return cmp.Compare(b.revision, a.revision) }
 
@@ -41,77 +30,75 @@ func compareByChange(a, b *entry) int { return cmp.Compare(b.revision, a.revisio
 type match struct {
 	id       string
 	order    float64
+	tieBreak tieBreak
 	revision uint64
 }
 
-func (e *entry) getMatch() match { return match{e.id, e.order, e.revision} }
+func (e *entry) getMatch() match { return match{e.id, e.order, e.tieBreak, e.revision} }
 
 // cloneID returns a match that keeps no page in memory.
-func (m match) cloneID() match { return match{strings.Clone(m.id), m.order, m.revision} }
+func (m match) cloneID() match {
+	m.id = strings.Clone(m.id)
+	return m
+}
 
 func compareByRevision(a, b match) int { return cmp.Compare(b.revision, a.revision) }
 
+// compareByRank breaks a tie between open findings by the detector's confidence, then by their people, and then puts the oldest first.
 func compareByRank(a, b match) int {
 	if a.order != b.order {
 		return cmp.Compare(b.order, a.order)
 	}
+	if a.order >= 0 && a.tieBreak != b.tieBreak {
+		return cmp.Or(cmp.Compare(b.tieBreak.confidence, a.tieBreak.confidence), cmp.Compare(b.tieBreak.personCount, a.tieBreak.personCount), cmp.Compare(a.tieBreak.sentMS, b.tieBreak.sentMS))
+	}
 	return compareByRevision(a, b)
 }
 
-// visitResidentEntries calls visit with each entry in memory, approximately newest first. It returns the pages of
-// the others or, unless keys is nil, those that have one of keys.
-func (l *Log) visitResidentEntries(keys []string, visit func(*entry)) (pages []*indexPage) {
+// visitResidentEntries calls visit with each entry in memory, in no order, and returns the pages of the others at that moment.
+func (l *Log) visitResidentEntries(visit func(*entry)) []*pageOutline {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
-	for _, e := range slices.Backward(l.index.entries) {
+	for _, e := range l.index.byID {
 		visit(e)
 	}
-	if keys == nil {
-		pages = slices.Clone(l.index.evicted.pages)
-		slices.Reverse(pages)
-	}
-	for _, key := range keys {
-		for _, location := range l.index.evicted.findByKey(key) {
-			if page := l.index.evicted.pages[location.getPageNumber()]; !slices.Contains(pages, page) {
-				pages = append(pages, page)
-			}
-		}
-	}
-	return pages
+	return l.index.listPages()
 }
 
-// filterEntries returns the matching entries, approximately newest first. It omits the evicted ones.
-func (l *Log) filterEntries(matches func(*entry) bool) (selected []*entry) {
-	selected, _ = l.filterWithPages(matches)
-	return selected
-}
-
-// filterWithPages is filterEntries that also returns the pages at that moment.
-func (l *Log) filterWithPages(matches func(*entry) bool) (selected []*entry, pages []*indexPage) {
-	pages = l.visitResidentEntries(nil, func(e *entry) {
-		if matches(e) {
-			selected = append(selected, e)
-		}
-	})
-	return selected, pages
-}
-
-// visitMatches calls visit with each entry that matches query. The entry is valid only during that call.
-func (l *Log) visitMatches(ctx context.Context, query Query, visit func(*entry)) error {
-	isNamed := map[string]bool{}
-	for _, id := range query.MessageIDs {
-		isNamed[id] = true
-	}
+// visitMatches calls visit with each entry that matches query. The entry is valid only during that call. It returns
+// instead the pages that the query's filters take or leave by whole groups, if canSkip is set.
+func (l *Log) visitMatches(ctx context.Context, query Query, canSkip bool, visit func(*entry)) (skipped []*pageOutline, _ error) {
 	visitIfMatching := func(e *entry) {
-		if query.matchesEntry(e) && e.isVisibleTo(query.Reader) &&
-			(query.MessageIDs == nil || isNamed[e.id] || slices.ContainsFunc(e.keys, func(key string) bool { return isNamed[key] })) {
+		if query.matchesEntry(e) && e.isVisibleTo(query.Reader) {
 			visit(e)
 		}
 	}
-	pages := slices.DeleteFunc(l.visitResidentEntries(query.MessageIDs, visitIfMatching), func(page *indexPage) bool {
-		return query.Kind != "" && query.Kind != KindSurvivor || page.changeNumber <= query.ChangedAfter || query.Status == StatusOpen && page.totals.OpenSurvivorCount == 0
-	})
-	return l.visitPages(ctx, pages, func(_ int, e *entry) { visitIfMatching(e) })
+	if query.MessageIDs != nil {
+		ids, err := l.resolveIDs(ctx, query.MessageIDs)
+		if err != nil {
+			return nil, err
+		}
+		records, err := l.readIncidents(ctx, slices.Compact(slices.Sorted(slices.Values(ids))))
+		for _, record := range slices.DeleteFunc(records, isNil) {
+			named := newEntry(record, fold.Viewpoint{})
+			named.changeNumber = math.MaxUint64
+			visitIfMatching(named)
+		}
+		return nil, err
+	}
+	var scanned []*pageOutline
+	for _, page := range l.visitResidentEntries(visitIfMatching) {
+		firstRevision := page.number * pageEntryCount
+		switch {
+		case firstRevision+pageEntryCount <= query.ChangedAfter, query.Before != 0 && firstRevision >= query.Before,
+			!slices.ContainsFunc(page.groups, query.matchesGroup):
+		case canSkip && !query.hasEntryFilter() && firstRevision > query.ChangedAfter && (query.Before == 0 || firstRevision+pageEntryCount <= query.Before):
+			skipped = append(skipped, page)
+		default:
+			scanned = append(scanned, page)
+		}
+	}
+	return skipped, l.visitPages(ctx, scanned, visitIfMatching)
 }
 
 // selectFirst returns the first count of items in the order of compare. It overwrites items.
@@ -131,71 +118,140 @@ func selectFirst[T any](items []T, count int, compare func(a, b T) int) []T {
 	return selected[:min(len(selected), count)]
 }
 
-func (b *Batch) addEntry(member *entry) {
-	b.IncidentCount++
-	b.Probability, b.Revision = max(b.Probability, member.probability), max(b.Revision, member.revision)
-	if member.isOpen() {
-		b.OpenCount++
-	}
-	if member.order >= AlarmProbability {
-		b.LikelyCount++
+// selection collects the first matches of a listing. In a grouped one, the first incident of each batch stands for it.
+type selection struct {
+	query        Query
+	compare      func(a, b match) int
+	end          int // of the requested page
+	selected     []match
+	hasThreshold bool // selected[end-1] is the last of the first end matches so far
+	count        int
+	batches      map[string]*fold.Batch
+	firstMatches map[*fold.Batch]match
+}
+
+func (s *selection) addMatch(added match) {
+	if !s.hasThreshold || s.compare(added, s.selected[s.end-1]) < 0 {
+		if s.selected = append(s.selected, added.cloneID()); len(s.selected) == 2*s.end {
+			s.trim()
+		}
 	}
 }
 
-// selectMatches returns the matches up to the end of the page of query, in order, and the number on all pages. In a
-// grouped listing, the first incident of each batch stands for it.
-func (l *Log) selectMatches(ctx context.Context, query Query) (selected []match, count int, batches map[string]*Batch, err error) {
-	compare, end := compareByRevision, math.MaxInt32/2
+func (s *selection) trim() {
+	s.selected = selectFirst(s.selected, s.end, s.compare)
+	s.hasThreshold = len(s.selected) == s.end
+}
+
+func (s *selection) isBatched(batchID string) bool {
+	return s.query.Group == GroupBatch && batchID != ""
+}
+
+// addGroup counts the entries of group, and reports whether a batch stands for them.
+func (s *selection) addGroup(group *entryGroup) (isBatched bool) {
+	if !s.isBatched(group.batchID) {
+		s.count += group.count
+		return false
+	}
+	batch, first := s.batches[group.batchID], s.getFirst(group)
+	if batch == nil {
+		batch = &fold.Batch{ID: strings.Clone(group.batchID)}
+		s.batches[batch.ID], s.count = batch, s.count+1
+	}
+	if batch.IncidentCount == 0 || s.compare(first, s.firstMatches[batch]) < 0 {
+		s.firstMatches[batch] = first.cloneID()
+	}
+	batch.IncidentCount, batch.LikelyCount = batch.IncidentCount+group.count, batch.LikelyCount+group.likelyCount
+	batch.Probability, batch.Revision = max(batch.Probability, group.probability), max(batch.Revision, group.latest.revision)
+	if group.isOpen() {
+		batch.OpenCount += group.count
+	}
+	return true
+}
+
+func (s *selection) getFirst(group *entryGroup) match {
+	if s.query.Order == OrderProbability {
+		return group.highest
+	}
+	return group.latest
+}
+
+// selectMatches returns the matches up to the end of the page of query, in order. It counts a page by its outline if it
+// can, and then reads it only if it may have one of those matches.
+func (l *Log) selectMatches(ctx context.Context, query Query) (*selection, error) {
+	s := &selection{query: query, compare: compareByRevision, end: math.MaxInt32 / 2, batches: map[string]*fold.Batch{}, firstMatches: map[*fold.Batch]match{}}
 	if query.Order == OrderProbability {
-		compare = compareByRank
+		s.compare = compareByRank
 	}
 	if query.Limit != 0 {
-		end = int(min(uint64(end), query.Offset+query.Limit))
+		s.end = int(min(uint64(s.end), query.Offset+query.Limit))
 	}
-	addMatch := func(added match) {
-		if count++; count <= 2*end || compare(added, selected[end-1]) < 0 {
-			if selected = append(selected, added.cloneID()); len(selected) == 2*end {
-				selected = selectFirst(selected, end, compare)
+	skipped, err := l.visitMatches(ctx, query, true, func(e *entry) {
+		if !s.isBatched(e.batchID) {
+			s.count++
+			s.addMatch(e.getMatch())
+		} else {
+			single := entryGroup{groupKey: groupKey{state: e.state, status: e.status, batchID: e.batchID}}
+			single.addEntry(e)
+			s.addGroup(&single)
+		}
+	})
+	type candidate struct {
+		page  *pageOutline
+		first match
+	}
+	var candidates []candidate
+	for _, page := range skipped {
+		for index := range page.groups {
+			if group := &page.groups[index]; query.matchesGroup(*group) && !s.addGroup(group) {
+				if last := len(candidates) - 1; last < 0 || candidates[last].page != page {
+					candidates = append(candidates, candidate{page, s.getFirst(group)})
+				} else if s.compare(s.getFirst(group), candidates[last].first) < 0 {
+					candidates[last].first = s.getFirst(group)
+				}
 			}
 		}
 	}
-	batches, firstMatches := map[string]*Batch{}, map[*Batch]match{}
-	err = l.visitMatches(ctx, query, func(e *entry) {
-		if query.Group != GroupBatch || e.batchID == "" {
-			addMatch(e.getMatch())
-			return
-		}
-		batch := batches[e.batchID]
-		if batch == nil {
-			batch = &Batch{ID: strings.Clone(e.batchID)}
-			batches[batch.ID] = batch
-		}
-		if batch.addEntry(e); batch.IncidentCount == 1 || compare(e.getMatch(), firstMatches[batch]) < 0 {
-			firstMatches[batch] = e.getMatch().cloneID()
-		}
-	})
-	for _, first := range firstMatches {
-		addMatch(first)
+	for _, first := range s.firstMatches {
+		s.addMatch(first)
 	}
-	return selectFirst(selected, end, compare), count, batches, err
+	slices.SortFunc(candidates, func(a, b candidate) int { return s.compare(a.first, b.first) })
+	for count := 1; err == nil && len(candidates) > 0; count = min(2*count, pageReadCount) {
+		if len(s.selected) >= s.end {
+			if s.trim(); s.compare(candidates[0].first, s.selected[s.end-1]) >= 0 {
+				break
+			}
+		}
+		var pages []*pageOutline
+		for ; len(pages) < count && len(candidates) > 0; candidates = candidates[1:] {
+			pages = append(pages, candidates[0].page)
+		}
+		err = l.visitPages(ctx, pages, func(e *entry) {
+			if query.matchesEntry(e) && !s.isBatched(e.batchID) {
+				s.addMatch(e.getMatch())
+			}
+		})
+	}
+	s.trim()
+	return s, err
 }
 
 // visitPage calls visit with consecutive parts of the page, and returns the page without its incidents.
-func (l *Log) visitPage(ctx context.Context, query Query, visit func([]*Incident) error) (List, error) {
-	matches, count, batches, err := l.selectMatches(ctx, query)
+func (l *Log) visitPage(ctx context.Context, query Query, visit func([]*fold.Incident) error) (List, error) {
+	s, err := l.selectMatches(ctx, query)
 	if err != nil {
 		return List{}, err
 	}
-	list := List{MatchCount: count}
-	if len(matches) < count && query.Order != OrderProbability && query.Group != GroupBatch {
-		list.NextBefore = getLast(matches).revision
+	list := List{MatchCount: s.count}
+	if len(s.selected) < s.count && query.Order != OrderProbability && query.Group != GroupBatch {
+		list.NextBefore = getLast(s.selected).revision
 	}
-	for chunk := range slices.Chunk(matches[min(query.Offset, uint64(len(matches))):], readChunkLength) {
+	for chunk := range slices.Chunk(s.selected[min(query.Offset, uint64(len(s.selected))):], readChunkLength) {
 		records, err := l.readMatches(ctx, chunk)
 		for index, record := range records {
-			records[index] = l.redactSubjects(record, query.Reader)
-			if batch := batches[record.getBatchID()]; batch != nil && batch.IncidentCount > 1 {
-				records[index] = record.clone()
+			records[index] = restrictToReader(record, query.Reader)
+			if batch := s.batches[record.GetBatchID()]; batch != nil && batch.IncidentCount > 1 {
+				records[index] = new(*record)
 				records[index].Batch = batch
 			}
 		}
@@ -209,7 +265,11 @@ func (l *Log) visitPage(ctx context.Context, query Query, visit func([]*Incident
 	return list, nil
 }
 
-func (l *Log) readEntries(ctx context.Context, entries []*entry) ([]*Incident, error) {
+func restrictToReader(record *fold.Incident, phone string) *fold.Incident {
+	return record.RestrictToReader(func(readers []string) bool { return fold.HasReader(readers, phone) })
+}
+
+func (l *Log) readEntries(ctx context.Context, entries []*entry) ([]*fold.Incident, error) {
 	matches := make([]match, len(entries))
 	for index, selected := range entries {
 		matches[index] = selected.getMatch()
@@ -218,15 +278,21 @@ func (l *Log) readEntries(ctx context.Context, entries []*entry) ([]*Incident, e
 }
 
 // readMatches omits the incidents that are damaged, or were deleted since they were selected.
-func (l *Log) readMatches(ctx context.Context, matches []match) ([]*Incident, error) {
+func (l *Log) readMatches(ctx context.Context, matches []match) ([]*fold.Incident, error) {
 	ids := make([]string, len(matches))
 	for index, selected := range matches {
 		ids[index] = selected.id
 	}
 	records, err := l.readIncidents(ctx, ids)
-	if index := slices.Index(records, nil); index >= 0 && err == nil {
+	var damagedIDs []string
+	for index, record := range records {
+		if record == nil && err == nil {
+			damagedIDs = append(damagedIDs, ids[index])
+		}
+	}
+	if damagedIDs != nil {
 		select {
-		case l.unreadableIDs <- ids[index]:
+		case l.unreadableIDs <- damagedIDs:
 		default: // the next query reports it
 		}
 	}
@@ -234,15 +300,15 @@ func (l *Log) readMatches(ctx context.Context, matches []match) ([]*Incident, er
 }
 
 // VisitIncidents is ListIncidents for a result that need not fit in memory.
-func (l *Log) VisitIncidents(ctx context.Context, query Query, visit func([]*Incident) error) error {
+func (l *Log) VisitIncidents(ctx context.Context, query Query, visit func([]*fold.Incident) error) error {
 	_, err := l.visitPage(ctx, query, visit)
 	return err
 }
 
 // ListIncidents returns one page of the incidents that match query.
 func (l *Log) ListIncidents(ctx context.Context, query Query) (List, error) {
-	incidents := []*Incident{}
-	list, err := l.visitPage(ctx, query, func(records []*Incident) error {
+	incidents := []*fold.Incident{}
+	list, err := l.visitPage(ctx, query, func(records []*fold.Incident) error {
 		incidents = append(incidents, records...)
 		return nil
 	})
@@ -250,42 +316,64 @@ func (l *Log) ListIncidents(ctx context.Context, query Query) (List, error) {
 	return list, err
 }
 
-// GetIncident returns an error that wraps service.ErrNotFound unless reader may see an incident with id.
-func (l *Log) GetIncident(ctx context.Context, reader, id string) (*Incident, error) {
-	records, err := l.readIncidents(ctx, []string{id})
+// GetIncident returns an error that wraps service.ErrNotFound unless reader may see an incident with id. A late event can
+// change the ID of an incident, so id may be that of any of its roots.
+func (l *Log) GetIncident(ctx context.Context, reader, id string) (*fold.Incident, error) {
+	ids, err := l.resolveIDs(ctx, []string{id})
 	if err != nil {
 		return nil, err
 	}
-	if record := records[0]; record != nil && record.Kind != KindReference && hasReader(record.Readers, reader) {
-		return l.redactSubjects(record, reader), nil
+	records, err := l.readIncidents(ctx, ids)
+	if err != nil {
+		return nil, err
+	}
+	if record := records[0]; record != nil && record.Kind != fold.KindReference && fold.HasReader(record.Readers, reader) {
+		return restrictToReader(record, reader), nil
 	}
 	return nil, fmt.Errorf("incident %q %w", id, service.ErrNotFound)
 }
 
+// ListOwnMaydays returns the open maydays of the handheld's owner, once the log has folded every event
+// that the handheld has. It fails if that takes longer than maxRefreshWait.
+func (l *Log) ListOwnMaydays(ctx context.Context) ([]*fold.Incident, error) {
+	ctx, cancel := context.WithTimeout(ctx, maxRefreshWait)
+	defer cancel()
+	if err := l.applyPending(ctx); err != nil {
+		return nil, fmt.Errorf("the incident log is not current: %w", err)
+	}
+	return l.readEntries(ctx, l.listOpenMaydays(l.handheld.GetContact().Address()))
+}
+
+func (l *Log) listOpenMaydays(address string) []*entry {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return slices.DeleteFunc(slices.Clone(l.index.openByAddress[address]), func(e *entry) bool { return e.kind != fold.KindMayday })
+}
+
 // Cluster stands for the matching incidents of one kind in one square of a grid.
 type Cluster struct {
-	ID          string  `json:"id"` // of the highest in rank, which also gives At
-	Kind        string  `json:"kind"`
-	At          Point   `json:"at"`
-	Count       int     `json:"count"`
-	Probability float64 `json:"probability"` // 1 if it is confirmed
+	ID          string     `json:"id"` // of the highest in rank, which also gives At
+	Kind        string     `json:"kind"`
+	At          fold.Point `json:"at"`
+	Count       int        `json:"count"`
+	Probability float64    `json:"probability"` // 1 if it is confirmed
 	best        match
 }
 
 // ListClusters returns the first query.Limit clusters in the order of rank, and the number of incidents in the others.
-// With GroupBatch, the incidents of a batch that are below AlarmProbability form one cluster, wherever they are.
+// With GroupBatch, the incidents of a batch that are below fold.AlarmProbability form one cluster, wherever they are.
 func (l *Log) ListClusters(ctx context.Context, query Query, cellSideM float64) (clusters []Cluster, omittedCount int, err error) {
 	type clusterKey struct {
 		cell          gridCell
 		kind, batchID string
 	}
 	slots := map[clusterKey]int{}
-	err = l.visitMatches(ctx, query, func(member *entry) {
-		if member.at == nil || member.kind != KindSurvivor && member.kind != KindMarker {
+	_, err = l.visitMatches(ctx, query, false, func(member *entry) {
+		if member.at == nil || member.kind != fold.KindSurvivor && member.kind != fold.KindMarker {
 			return
 		}
 		key := clusterKey{getGridCell(geo.Point(*member.at), cellSideM), member.kind, ""}
-		if query.Group == GroupBatch && member.batchID != "" && member.getRank() < AlarmProbability {
+		if query.Group == GroupBatch && member.batchID != "" && member.getRank() < fold.AlarmProbability {
 			key = clusterKey{batchID: member.batchID}
 		}
 		slot, isFound := slots[key]
@@ -313,7 +401,7 @@ func (l *Log) ListClusters(ctx context.Context, query Query, cellSideM float64) 
 }
 
 // ReadClusters returns the incident of each Cluster.ID, or nil in place of one that no longer exists.
-func (l *Log) ReadClusters(ctx context.Context, clusters []Cluster) ([]*Incident, error) {
+func (l *Log) ReadClusters(ctx context.Context, clusters []Cluster) ([]*fold.Incident, error) {
 	ids := make([]string, len(clusters))
 	for index, cluster := range clusters {
 		ids[index] = cluster.ID

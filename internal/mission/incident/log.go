@@ -1,22 +1,24 @@
-// Package incident derives what is open from a handheld's messages: maydays, survivor findings, markers, urgent
-// messages and what the command posts did about them. The console, the rescuer page and the TAK gateway all
-// read it, so none of them depends on how many messages the inbox still holds.
+// Package incident keeps the fold of a handheld's mission log up to date, answers queries on it, and sends the events that
+// a command post's operator or the passing of time causes. The console, the rescuer page and the TAK gateway all read it.
+// Everything that it stores is derived from the events of package replica.
 package incident
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/vuhara/swarmnet/client"
-	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/ordered"
 	"github.com/vuhara/swarmnet/internal/base/realtime"
+	"github.com/vuhara/swarmnet/internal/mission/coverage"
+	"github.com/vuhara/swarmnet/internal/mission/event"
+	"github.com/vuhara/swarmnet/internal/mission/fold"
+	"github.com/vuhara/swarmnet/internal/mission/replica"
 	"github.com/vuhara/swarmnet/internal/mission/roster"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/service"
@@ -24,45 +26,63 @@ import (
 )
 
 const (
-	inboxPageLength  = 500
-	outboxPageLength = 32
-	// writeDelay is how long changes are collected for one write. Until then the inbox keeps their messages.
+	// writeDelay is how long changes are collected for one write.
 	writeDelay = 250 * time.Millisecond
 	retryDelay = time.Second
-	// maxRefreshWait bounds how long a query waits for a backlog of messages to be applied.
+	// maxRefreshWait bounds how long a query waits for a backlog of events to be folded.
 	maxRefreshWait = 2 * time.Second
+	// maxFoldedCount bounds the changes of one fold, and thus how long a mayday waits behind a backlog.
+	maxFoldedCount = 256
+	// maxQueuedCount bounds the bulk changes in memory. The others wait on disk.
+	maxQueuedCount = 64 * maxFoldedCount
 )
 
 // Handheld is what a Log uses of a service.Handheld and its components.
 type Handheld interface {
 	GetContact() roster.Contact
 	GetRoster() *roster.Roster
-	ObserveMessages(ctx context.Context, onSent, onReceived func()) error
-	RegisterLog(ctx context.Context) error
-	AcknowledgeLog(ctx context.Context, cursor uint64) error
+
+	FollowEvents(ctx context.Context, onChange func(replica.Change), onReceived func()) error
+	AwaitEvents(ctx context.Context) (replica.Status, error)
+	FlushEvents(ctx context.Context) error
+	ReadEvents(ctx context.Context, ids []message.ID) ([]*event.Record, error)
+	ListTopic(ctx context.Context, topic string) ([]message.ID, error)
+	ImportEvents(ctx context.Context, records []*event.Record) error
+	AskEverybody(ctx context.Context) error
+	SendEvent(ctx context.Context, request message.Request, options replica.Options) (message.Status, error)
+
 	ReadAllDeliveries(ctx context.Context, after uint64, limit int, timeout time.Duration) (service.InboxPage, error)
 	ListAllMessages(ctx context.Context, beforeID string, limit int) (statuses []message.Status, hasMore bool, err error)
+	CopyToLaterMembers(ctx context.Context, id message.ID) error
 	ListAddressees(delivery message.Delivery) []string
 	GetRevokedPairingID(callsign string) string
-	SendMessage(ctx context.Context, request message.Request) (message.Status, error)
-	SetHistory(history service.History)
 	ListPositions(ctx context.Context) ([]service.PositionReport, error)
+	ListOwnPositions(ctx context.Context) ([]service.PositionReport, error)
+
 	ReadRecords(ctx context.Context, keys []string) ([]service.Record, error)
 	VisitRecords(ctx context.Context, prefix string, visit func(service.Record) error) error
 	WriteRecords(ctx context.Context, operations []store.Operation) error
-	GetUnusedBytes(ctx context.Context) (int64, error)
-	PostRecords(operations []store.Operation)
 }
 
 // AdaptHandheld returns the Handheld that handheld and its components make up.
 func AdaptHandheld(handheld *service.Handheld) Handheld {
 	return struct {
 		*service.Handheld
+		*service.MissionLog
 		*service.Inbox
 		*service.Outbox
 		*service.PositionTracker
 		*service.RecordStore
-	}{handheld, handheld.Inbox, handheld.Outbox, handheld.Positions, handheld.Records}
+	}{handheld, handheld.Log, handheld.Inbox, handheld.Outbox, handheld.Positions, handheld.Records}
+}
+
+// changeQueue holds the changes of the replica that the log has not folded.
+type changeQueue struct {
+	mutex        sync.Mutex
+	urgent, bulk []replica.Change
+	// hasStoredChanges is set while the store may have changes that neither list has.
+	hasStoredChanges bool
+	hasReadStore     bool
 }
 
 // Log is the incident log of one handheld. Its methods are safe on any goroutine but the event loop's.
@@ -70,63 +90,43 @@ type Log struct {
 	handheld Handheld
 	logger   *slog.Logger
 
-	wakeups            chan struct{}
-	refreshRequests    chan chan error
-	catchUpWakeups     chan struct{}
-	answeredCatchUps   chan string
-	unreadableIDs      chan string   // incidents that a query could not decode
-	loaded             chan struct{} // closed once the index is complete
-	hasOutboxChanged   atomic.Bool
-	hasAppliedOutbox   atomic.Bool // applySentMessages has succeeded in this run
-	hasPendingResponse atomic.Bool // the outbox has a response that waits for the disk
-	positionSource     atomic.Pointer[PositionSource]
-	responseMutex      sync.Mutex // makes each response see the previous one
+	changes         changeQueue
+	wakeups         chan struct{}
+	refreshRequests chan chan error
+	unreadableIDs   chan []string // incidents that a query could not decode
+	loaded          chan struct{} // closed once the index is complete
+	rebuiltPages    sync.Map      // the contents of damaged pages that a query has derived, by number
+	positionSource  atomic.Pointer[PositionSource]
+	responseMutex   sync.Mutex // makes each response see the previous one
 
 	// Only the goroutine of Run changes the next fields. It reads them without the mutex.
 	mutex            sync.RWMutex
 	index            index
-	coverage         coverageMap
-	summary          summary
-	unwritten        map[string]*Incident           // by ID; nil for a deleted incident
-	recent           ordered.Map[string, *Incident] // the latest changes, written or not, and the results of prefetchIncidents
-	err              error                          // of the latest pass
-	revokedAssignees []string                       // the names of those that have an open assignment and no replacement
-	changed          chan struct{}                  // closed and replaced after each pass
+	ground           groundMap
+	unwritten        map[string]store.Operation
+	recent           ordered.Map[string, *fold.Incident] // the latest changes, written or not
+	status           replica.Status                      // at the start of the latest complete pass
+	hasBacklog       bool                                // of bulk changes
+	err              error                               // of the latest pass
+	revokedAssignees []string                            // the names of those that have an open assignment and no replacement
+	changed          chan struct{}                       // closed and replaced after each pass
 
 	// The remaining fields belong to the goroutine of Run.
-	otherWrites       []store.Operation // to be written with unwritten
-	unwrittenCount    int               // of the messages that were applied since the last write
-	acknowledged      uint64            // the inbox cursor
-	isInboxReplayed   bool              // the outbox waits for it, so that summary.OutboxSequence skips no message of isDeletedFromOutbox
-	writeErr          error
-	evictionThreshold int // the number of entries in memory at which evictEntries acts again
-	trackedAt         time.Time
-	trackedIDs        map[string]bool            // see Incident.isTracked
-	dueBriefingIDs    map[string]bool            // see transaction.needsBriefing
-	briefingRoster    *roster.Roster             // with which dueBriefingIDs was last completed
-	isPhoneReported   map[string]bool            // for each incident that is assigned to an own phone; see reportUnpairedAssignees
-	phoneRoster       *roster.Roster             // to which isPhoneReported applies
-	isCameraAsked     map[mesh.NodeID]bool       // for each camera that was heard from
-	assigneeRoster    *roster.Roster             // with which the assignees as they are now were compared, or nil
-	forcedBriefingIDs map[string]bool            // the incidents whose assigned team has a new member
-	briefedMembers    map[string][]mesh.NodeID   // by getBriefedKey; see briefNewMembers
-	askedRoster       *roster.Roster             // whose members have all been asked for a catch-up, or nil
-	repeats           map[string]*repeatState    // by incident ID
-	unwrittenRepeats  map[string]*repeatState    // by incident ID; nil for a deleted state
-	relayedPositions  map[string]relayedPosition // by incident ID
-	repeatRoster      *roster.Roster             // whose members have been sent the maydays as they are now, or nil
+	viewpoint    fold.Viewpoint
+	foldedScopes []event.Scope  // the Membership.Past with which refoldTeamDependents last ran
+	copiedRoster *roster.Roster // with which copyOwnMaydays last succeeded
+	writeErr     error
+	tracker      positionTracker
+	assignments  assignmentTable
 }
 
 // New returns a log that is empty until Run has loaded it.
 func New(handheld Handheld, logger *slog.Logger) *Log {
 	return &Log{
-		handheld: handheld, logger: logger, wakeups: make(chan struct{}, 1), refreshRequests: make(chan chan error), catchUpWakeups: make(chan struct{}, 1),
-		loaded: make(chan struct{}), changed: make(chan struct{}), answeredCatchUps: make(chan string), unreadableIDs: make(chan string, 1),
-		index:     index{slots: map[string]int{}, byKey: map[string]*entry{}, groups: map[string][]*entry{}, cells: map[gridCell][]*entry{}},
-		coverage:  coverageMap{lastSequences: map[mesh.Peer]uint64{}},
-		unwritten: map[string]*Incident{}, trackedIDs: map[string]bool{}, dueBriefingIDs: map[string]bool{}, isCameraAsked: map[mesh.NodeID]bool{},
-		forcedBriefingIDs: map[string]bool{}, repeats: map[string]*repeatState{}, isPhoneReported: map[string]bool{}, relayedPositions: map[string]relayedPosition{},
-		unwrittenRepeats: map[string]*repeatState{},
+		handheld: handheld, logger: logger, changes: changeQueue{hasStoredChanges: true},
+		wakeups: make(chan struct{}, 1), refreshRequests: make(chan chan error), unreadableIDs: make(chan []string, 1), loaded: make(chan struct{}), changed: make(chan struct{}),
+		ground: groundMap{shown: &coverage.Map{}, redrawRequests: make(chan struct{}, 1), redrawn: make(chan struct{}, 1)},
+		index:  newIndex(), unwritten: map[string]store.Operation{}, tracker: newPositionTracker(), assignments: assignmentTable{},
 	}
 }
 
@@ -137,67 +137,98 @@ func signalChannel(channel chan struct{}) {
 	}
 }
 
-// Run loads the log and follows the handheld's messages until ctx ends.
-func (l *Log) Run(ctx context.Context) {
-	onSent := func() {
-		l.hasOutboxChanged.Store(true)
-		signalChannel(l.wakeups)
+func (l *Log) wake() { signalChannel(l.wakeups) }
+
+// addChange runs on the event loop.
+func (l *Log) addChange(change replica.Change) {
+	q := &l.changes
+	q.mutex.Lock()
+	switch {
+	case !change.IsBulk:
+		q.urgent = append(q.urgent, change)
+	case len(q.bulk) < maxQueuedCount:
+		q.bulk = append(q.bulk, change)
+	default:
+		q.hasStoredChanges = true
 	}
-	if l.handheld.ObserveMessages(ctx, onSent, func() { signalChannel(l.wakeups) }) != nil || l.handheld.RegisterLog(ctx) != nil {
+	q.mutex.Unlock()
+	l.wake()
+}
+
+// Run loads the log and follows the replica until ctx ends.
+func (l *Log) Run(ctx context.Context) {
+	if l.handheld.FollowEvents(ctx, l.addChange, l.wake) != nil {
 		return // the process is stopping
 	}
-	l.handheld.SetHistory(l)
 	for err := l.loadRecords(ctx); err != nil; err = l.loadRecords(ctx) {
 		l.setError(ctx, err)
 		if !realtime.Sleep(ctx, retryDelay) {
 			return
 		}
 	}
-	onSent()
 	close(l.loaded)
+	l.wake()
 	var tasks sync.WaitGroup
-	tasks.Go(func() { l.answerCatchUps(ctx) })
-	if l.handheld.GetContact().ID.IsCamera() {
-		tasks.Go(func() { l.announceCamera(ctx) })
-	}
-	l.followMessages(ctx)
+	tasks.Go(func() { l.drawGround(ctx) })
+	l.followChanges(ctx)
 	tasks.Wait()
 }
 
-func (l *Log) followMessages(ctx context.Context) {
+func (l *Log) followChanges(ctx context.Context) {
 	var maintenance <-chan time.Time // nil while the log is idle
+	var maintenanceErr error
 	for ctx.Err() == nil {
 		var result chan error
-		var maintenanceErr error
+		var repairErr error
 		select {
 		case <-l.wakeups:
 		case result = <-l.refreshRequests:
-		case requestID := <-l.answeredCatchUps:
-			l.finishCatchUp(requestID)
-		case id := <-l.unreadableIDs:
-			l.beginTransaction(ctx).getIncident(id) // records the loss
+		case ids := <-l.unreadableIDs:
+			for _, id := range ids {
+				repairErr = cmp.Or(l.refoldIncident(ctx, id), repairErr)
+			}
+		case <-l.ground.redrawn:
+			l.mutex.Lock()
+			l.index.changeCount++ // the console requests the image again
+			l.mutex.Unlock()
 		case <-maintenance:
-			maintenance, maintenanceErr = nil, errors.Join(l.trackSenders(ctx), l.followAssignees(ctx), l.sendBriefings(ctx), l.repeatMaydays(ctx),
-				l.sendCorrections(ctx), l.forwardActions(ctx), l.forwardRecords(ctx), l.askCameras(ctx), l.completeCatchUp(ctx), l.reportUnpairedAssignees(ctx),
-				l.answerRecoveries(ctx), l.sendWholeTexts(ctx))
+			maintenance, maintenanceErr = nil, errors.Join(l.trackPositions(ctx), l.followAssignments(ctx), l.copyOwnMaydays(ctx))
 			l.writeChanges(ctx)
 		case <-ctx.Done():
 		}
-		err := l.applyNewMessages(ctx)
-		l.setError(ctx, errors.Join(err, maintenanceErr, l.writeErr))
+		l.storeRebuiltPages(ctx)
+		err := errors.Join(l.refoldTeamDependents(ctx), l.foldChanges(ctx))
+		l.setError(ctx, errors.Join(err, repairErr, maintenanceErr, l.writeErr))
 		if result != nil {
 			result <- err
 		}
 		switch {
 		case maintenance != nil:
-		case l.err != nil:
+		case l.err != nil || l.status.Err != nil:
 			maintenance = time.After(retryDelay)
-		case l.hasChanges() || l.acknowledged != l.summary.Cursor || len(l.dueBriefingIDs) > 0 || len(l.summary.DueRecords)+len(l.summary.DueRecoveries) > 0 || l.repeatRoster == nil:
+		case len(l.unwritten) > 0:
 			maintenance = time.After(writeDelay)
-		case len(l.trackedIDs) > 0 || len(l.isPhoneReported) > 0 || l.handheld.GetContact().IsCommandPost: // these also follow the roster
+		case len(l.tracker.records)+len(l.assignments) > 0 || l.revokedAssignees != nil:
 			maintenance = time.After(trackingInterval)
 		}
 	}
+}
+
+// copyOwnMaydays acts once for each roster, on the latest mayday of each open incident of this handheld.
+func (l *Log) copyOwnMaydays(ctx context.Context) (err error) {
+	contacts := l.handheld.GetRoster()
+	if l.copiedRoster == contacts || l.handheld.GetContact().IsRevoked {
+		return nil
+	}
+	for _, record := range l.tracker.records {
+		if record.Kind == fold.KindMayday && record.SenderID == l.viewpoint.Self {
+			err = errors.Join(err, l.handheld.CopyToLaterMembers(ctx, event.ParseIDs(record.GetLatestMessageID())[0]))
+		}
+	}
+	if err == nil {
+		l.copiedRoster = contacts
+	}
+	return err
 }
 
 // setError publishes the result of a pass, and wakes the callers of GetProgress.
@@ -211,126 +242,71 @@ func (l *Log) setError(ctx context.Context, err error) {
 	l.err, l.changed = err, make(chan struct{})
 }
 
-// applyNewMessages takes this handheld's own messages from the outbox, and all others from the inbox.
-func (l *Log) applyNewMessages(ctx context.Context) error {
-	for hasMore := true; hasMore; {
-		page, err := l.handheld.ReadAllDeliveries(ctx, l.summary.Cursor, inboxPageLength, 0)
-		if err != nil {
-			return fmt.Errorf("read the inbox: %w", err)
-		}
-		t := l.beginTransaction(ctx)
-		for _, delivery := range page.Deliveries {
-			if delivery.ID.Sender.ID != t.self.ID || delivery.ID.Sequence <= l.summary.MigratedSequence || t.isDeletedFromOutbox(delivery) {
-				t.applyMessage(input{Delivery: delivery, audience: t.getReceivedAudience(delivery)})
+// foldChanges folds every event that the replica has been given before the call, the urgent ones first. It folds a
+// bounded number of bulk changes, and wakes the log for the rest.
+func (l *Log) foldChanges(ctx context.Context) error {
+	status, err := l.handheld.AwaitEvents(ctx)
+	if err == nil {
+		err = l.readStoredChanges(ctx)
+	}
+	q := &l.changes
+	for foldedCount := 0; err == nil; {
+		q.mutex.Lock()
+		urgentCount := min(len(q.urgent), maxFoldedCount)
+		bulkCount := min(len(q.bulk), maxFoldedCount-urgentCount)
+		batch, hasMore := slices.Concat(q.urgent[:urgentCount], q.bulk[:bulkCount]), q.hasStoredChanges
+		q.mutex.Unlock()
+		if len(batch) == 0 || urgentCount == 0 && foldedCount >= 4*maxFoldedCount {
+			l.mutex.Lock()
+			l.status, l.hasBacklog = status, hasMore && l.writeErr == nil || len(batch) > 0
+			l.mutex.Unlock()
+			if l.hasBacklog {
+				l.wake()
 			}
-			if t.err != nil {
-				return t.err
-			}
-			l.updateSummary(func(s *summary) { s.Cursor = delivery.Cursor })
+			break
 		}
-		l.updateSummary(func(s *summary) { s.Cursor, s.HasLostMessages = page.NextCursor, s.HasLostMessages || page.HasDamage })
-		l.isInboxReplayed = l.isInboxReplayed || !page.HasMore
-		if l.isInboxReplayed && l.hasOutboxChanged.Swap(false) {
-			err = l.applySentMessages(t)
-			l.hasAppliedOutbox.CompareAndSwap(false, err == nil)
+		if err = l.refoldChanges(ctx, batch); err == nil {
+			q.mutex.Lock()
+			q.urgent, q.bulk, foldedCount = q.urgent[urgentCount:], q.bulk[bulkCount:], foldedCount+len(batch)
+			q.mutex.Unlock()
 		}
-		if err != nil {
-			l.hasOutboxChanged.Store(true)
-			return err
-		}
-		if l.unwrittenCount >= inboxPageLength && l.writeErr == nil {
+		if len(l.unwritten) >= maxUnwrittenCount && l.writeErr == nil {
 			l.writeChanges(ctx)
 		}
-		hasMore = page.HasMore
 	}
-	return nil
+	return err
 }
 
-// isDeletedFromOutbox reports whether own, a delivery of this handheld's own message, is the only copy of one that the log
-// lacks. A full disk refuses the log's writes and makes the outbox delete messages, whereas the inbox waits for the log.
-// Texts are excluded, because the outbox also lists no automatic notice.
-func (t *transaction) isDeletedFromOutbox(own message.Delivery) bool {
-	contentTypes := []string{client.ContentTypeResponse, client.ContentTypeMayday, client.ContentTypeSurvivor, client.ContentTypeMarker}
-	if own.ID.Sequence <= t.log.summary.OutboxSequence || !slices.Contains(contentTypes, own.ContentType) {
-		return false
-	}
-	_, isFound := t.findSentMessage(own.ID.String())
-	return !isFound && t.err == nil
-}
+// applyPending returns once the log has folded every urgent event that the handheld had at the call, and the others
+// unless they are a backlog.
+func (l *Log) applyPending(ctx context.Context) error { return l.awaitPasses(ctx, false) }
 
-func (l *Log) applySentMessages(t *transaction) error {
-	var added []message.Status // newest first
-	for beforeID, hasMore := "", true; hasMore; {
-		page, hasEarlier, err := l.handheld.ListAllMessages(t.ctx, beforeID, outboxPageLength)
-		if err != nil {
-			return fmt.Errorf("read the outbox: %w", err)
+func (l *Log) awaitPasses(ctx context.Context, includesBacklog bool) error {
+	for {
+		result := make(chan error, 1)
+		select {
+		case l.refreshRequests <- result:
+		case <-ctx.Done():
 		}
-		beforeID, hasMore = getLast(page).ID.String(), hasEarlier && getLast(page).ID.Sequence > l.summary.OutboxSequence
-		for _, sent := range page {
-			if getApplier(sent.Content) == nil {
-				sent.Request = message.Request{} // releases the body
+		select {
+		case err := <-result:
+			l.mutex.RLock()
+			hasBacklog := l.hasBacklog
+			l.mutex.RUnlock()
+			if err != nil || !hasBacklog || !includesBacklog {
+				return err
 			}
-			if sent.ID.Sequence > l.summary.OutboxSequence {
-				added = append(added, sent)
-			}
+		case <-ctx.Done():
+			return ctx.Err()
 		}
-	}
-	for index, sent := range slices.Backward(added) {
-		if sent.State == message.Pending {
-			l.hasPendingResponse.Store(slices.ContainsFunc(added[:index+1], func(later message.Status) bool { return later.ContentType == client.ContentTypeResponse }))
-			return nil // its next state calls the observer
-		}
-		if sent.State != message.Rejected {
-			t.applyMessage(t.convertSent(sent))
-		}
-		if t.err != nil {
-			return t.err
-		}
-		l.updateSummary(func(s *summary) { s.OutboxSequence = sent.ID.Sequence })
-	}
-	l.hasPendingResponse.Store(false)
-	return nil
-}
-
-// findSentMessage returns false if the outbox has deleted the message.
-func (t *transaction) findSentMessage(messageID string) (message.Status, bool) {
-	id, err := message.ParseID(messageID)
-	if err != nil || t.err != nil {
-		return message.Status{}, false
-	}
-	page, _, err := t.log.handheld.ListAllMessages(t.ctx, message.ID{Sender: id.Sender, Sequence: id.Sequence + 1}.String(), 1)
-	if err != nil {
-		t.err = fmt.Errorf("read the outbox: %w", err)
-	}
-	return getLast(page), getLast(page).ID == id
-}
-
-func (l *Log) updateSummary(update func(*summary)) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	update(&l.summary)
-}
-
-// applyPending returns once the log has applied every message that the handheld had at the call.
-func (l *Log) applyPending(ctx context.Context) error {
-	result := make(chan error, 1)
-	select {
-	case l.refreshRequests <- result:
-	case <-ctx.Done():
-	}
-	select {
-	case err := <-result:
-		return err
-	case <-ctx.Done():
-		return ctx.Err()
 	}
 }
 
-// Refresh waits up to maxRefreshWait for the messages that the handheld has. It fails if the log is not yet loaded.
+// Refresh waits up to maxRefreshWait for the events that the handheld has. It fails if the log is not yet loaded.
 func (l *Log) Refresh(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, maxRefreshWait)
 	defer cancel()
-	_ = l.applyPending(ctx) // Progress.Faults names a failure, and the last state is still worth showing
+	_ = l.awaitPasses(ctx, true) // Progress.Faults names a failure, and the last state is still worth showing
 	select {
 	case <-l.loaded:
 		return nil
@@ -341,13 +317,16 @@ func (l *Log) Refresh(ctx context.Context) error {
 	}
 }
 
+// RequestCatchUp compares the events with every handheld now, instead of in their rounds.
+func (l *Log) RequestCatchUp(ctx context.Context) error { return l.handheld.AskEverybody(ctx) }
+
 // ErrNotLoaded is wrapped by the error of a log that is still reading its records.
 var ErrNotLoaded = errors.New("the incident log is loading")
 
 // Progress says how current a log is.
 type Progress struct {
-	Cursor      uint64 // of the last inbox entry that was applied
-	ChangeCount uint64 // since the start of the process
+	Cursor      uint64 // of an inbox entry up to which the maydays and markers are folded
+	ChangeCount uint64 // rises with each change
 	Faults      []string
 	Changed     <-chan struct{} // closed when the other fields may have changed
 }
@@ -356,18 +335,15 @@ type Progress struct {
 func (l *Log) GetProgress() Progress {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
-	progress := Progress{Cursor: l.summary.Cursor, ChangeCount: l.index.changeCount, Changed: l.changed}
-	if l.err != nil {
-		progress.Faults = append(progress.Faults, "The incident log is not current: "+l.err.Error())
+	progress := Progress{Cursor: l.status.InboxCursor, ChangeCount: l.index.changeCount, Changed: l.changed}
+	if err := cmp.Or(l.err, l.status.Err); err != nil {
+		progress.Faults = append(progress.Faults, "The incident log is not current: "+err.Error())
 	}
-	if l.summary.lostRecordCount > 0 {
-		progress.Faults = append(progress.Faults, "The incident log lost "+FormatCount(l.summary.lostRecordCount, "record")+" to disk damage")
+	if l.status.LostCount > 0 {
+		progress.Faults = append(progress.Faults, "The incident log lost "+fold.FormatCount(l.status.LostCount, "record")+" to disk damage; other handhelds supply what they have")
 	}
 	for _, name := range l.revokedAssignees {
 		progress.Faults = append(progress.Faults, "The assignee "+name+" is revoked and has no replacement: assign its open incidents to somebody else")
-	}
-	if l.summary.HasLostMessages {
-		progress.Faults = append(progress.Faults, "The incident log lacks messages that were lost to disk damage")
 	}
 	return progress
 }

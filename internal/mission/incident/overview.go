@@ -10,6 +10,8 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/identity"
+	"github.com/vuhara/swarmnet/internal/mission/event"
+	"github.com/vuhara/swarmnet/internal/mission/fold"
 	"github.com/vuhara/swarmnet/internal/mission/roster"
 )
 
@@ -20,22 +22,22 @@ const maxPinnedMessages, maxEndedMaydays = 20, 20
 type Totals struct {
 	OpenSurvivorCount int `json:"open_survivor_count"`
 	UnreviewedCount   int `json:"unreviewed_count"` // without a verdict
-	// LikelyCount is the number of at least AlarmProbability on which no command post has acted. LikelyCursor
-	// is the highest Incident.Cursor among those that another person has reported.
+	// LikelyCount is the number of at least fold.AlarmProbability on which no command post has acted. LikelyCursor
+	// is the highest fold.Incident.Cursor among those that another person has reported.
 	LikelyCount      int     `json:"likely_count"`
 	LikelyCursor     uint64  `json:"likely_cursor"`
 	AlarmProbability float64 `json:"alarm_probability"`
 }
 
 func (t *Totals) addEntry(e *entry, reader string) {
-	if e.kind != KindSurvivor || !e.isOpen() {
+	if e.kind != fold.KindSurvivor || !e.isOpen() {
 		return
 	}
 	t.OpenSurvivorCount++
 	if e.verdict == "" {
 		t.UnreviewedCount++
 	}
-	if e.probability >= AlarmProbability && e.status == client.ResponseNew {
+	if e.probability >= fold.AlarmProbability && e.status == client.ResponseNew {
 		t.LikelyCount++
 		if e.address != reader {
 			t.LikelyCursor = max(t.LikelyCursor, e.cursor)
@@ -43,12 +45,24 @@ func (t *Totals) addEntry(e *entry, reader string) {
 	}
 }
 
-func (t *Totals) addPages(pages []*indexPage) {
+func (t *Totals) addPages(pages []*pageOutline, reader string) {
 	for _, page := range pages {
-		t.OpenSurvivorCount += page.totals.OpenSurvivorCount
-		t.UnreviewedCount += page.totals.UnreviewedCount
-		t.LikelyCount += page.totals.LikelyCount
-		t.LikelyCursor = max(t.LikelyCursor, page.totals.LikelyCursor)
+		for index := range page.groups {
+			group := &page.groups[index]
+			if !group.isOpen() {
+				continue
+			}
+			t.OpenSurvivorCount += group.count
+			if group.verdict == "" {
+				t.UnreviewedCount += group.count
+			}
+			if group.status == client.ResponseNew {
+				t.LikelyCount += group.likelyCount
+			}
+			if group.status == client.ResponseNew && group.ownAddress != reader {
+				t.LikelyCursor = max(t.LikelyCursor, group.likelyCursor)
+			}
+		}
 	}
 }
 
@@ -56,147 +70,125 @@ func (t *Totals) addPages(pages []*indexPage) {
 type Overview struct {
 	Totals
 	// Pinned holds every open mayday, and the latest urgent messages that need an acknowledgement.
-	Pinned              []*Incident `json:"pinned"`
-	OmittedMessageCount int         `json:"omitted_message_count"`
-	FootprintCount      int         `json:"footprint_count"`
+	Pinned              []*fold.Incident `json:"pinned"`
+	OmittedMessageCount int              `json:"omitted_message_count"`
+	FootprintCount      int              `json:"footprint_count"`
 }
 
 // GetOverview orders the pinned incidents by what needs an acknowledgement, then maydays first, then newest first.
 func (l *Log) GetOverview(ctx context.Context) (overview Overview, err error) {
 	self := l.handheld.GetContact().Address()
-	var messages []*entry
-	maydays, pages := l.filterWithPages(func(e *entry) bool {
+	var maydays, messages []*entry
+	pages := l.visitResidentEntries(func(e *entry) {
 		if !e.isOpen() || !e.isVisibleTo("") {
-			return false
+			return
 		}
 		overview.addEntry(e, self)
-		if e.kind == KindMessage && e.status == client.ResponseNew {
+		if e.kind == fold.KindMessage && e.status == client.ResponseNew {
 			messages = append(messages, e)
 		}
-		return e.kind == KindMayday
+		if e.kind == fold.KindMayday {
+			maydays = append(maydays, e)
+		}
 	})
-	overview.addPages(pages)
-	overview.AlarmProbability, overview.OmittedMessageCount = AlarmProbability, max(0, len(messages)-maxPinnedMessages)
+	overview.addPages(pages, self)
+	overview.AlarmProbability, overview.OmittedMessageCount = fold.AlarmProbability, max(0, len(messages)-maxPinnedMessages)
 	overview.Pinned, err = l.readEntries(ctx, append(maydays, selectFirst(messages, maxPinnedMessages, compareByChange)...))
-	getOrder := func(record *Incident) int {
-		return slices.Index([]bool{record.Kind == KindMayday && record.Status == client.ResponseNew, record.Status == client.ResponseNew, true}, true)
+	for index, record := range overview.Pinned {
+		overview.Pinned[index] = restrictToReader(record, "")
 	}
-	slices.SortFunc(overview.Pinned, func(a, b *Incident) int {
-		return cmp.Or(cmp.Compare(getOrder(a), getOrder(b)), b.getLatestArrival().Compare(a.getLatestArrival()), cmp.Compare(b.Revision, a.Revision))
+	getOrder := func(record *fold.Incident) int {
+		return slices.Index([]bool{record.Kind == fold.KindMayday && record.Status == client.ResponseNew, record.Status == client.ResponseNew, true}, true)
+	}
+	slices.SortFunc(overview.Pinned, func(a, b *fold.Incident) int {
+		return cmp.Or(cmp.Compare(getOrder(a), getOrder(b)), getLatestArrival(b).Compare(getLatestArrival(a)), cmp.Compare(b.Revision, a.Revision))
 	})
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
-	overview.FootprintCount = l.coverage.footprintCount
+	overview.FootprintCount = l.ground.footprintCount
 	return overview, err
 }
 
 // getLatestArrival returns when the incident's newest mayday arrived, or else ReceivedAt.
-func (i *Incident) getLatestArrival() time.Time {
-	return cmp.Or(getLast(i.Maydays).ReceivedAt, i.ReceivedAt)
+func getLatestArrival(record *fold.Incident) time.Time {
+	return cmp.Or(getLast(record.Maydays).ReceivedAt, record.ReceivedAt)
 }
 
 // Alerts is what one person must not miss.
 type Alerts struct {
 	Totals
-	// Maydays holds every open mayday and the latest ended ones, most recently changed first; see also SortMaydays.
-	Maydays []*Incident `json:"maydays"`
+	// Maydays holds every open mayday and the latest ended ones, most recently changed first; see also fold.SortMaydays.
+	Maydays []*fold.Incident `json:"maydays"`
 	// Answered holds the person's open assignments, and the incidents that have changed after the requested
 	// cursor and have a response that concerns the person.
-	Answered    []*Incident `json:"answered"`
-	ChangeCount uint64      `json:"change_count"` // differs whenever the log has changed
-	Faults      []string    `json:"faults,omitempty"`
+	Answered    []*fold.Incident `json:"answered"`
+	ChangeCount uint64           `json:"change_count"` // differs whenever the log has changed
+	Faults      []string         `json:"faults,omitempty"`
 }
 
-// GetAlerts returns the alerts of a person of this handheld who has seen all answers up to the inbox cursor after.
+// GetAlerts returns the alerts of a person of this handheld who has seen all answers up to the cursor after.
 func (l *Log) GetAlerts(ctx context.Context, person roster.Contact, after uint64) (Alerts, error) {
 	progress := l.GetProgress()
-	alerts := Alerts{Totals: Totals{AlarmProbability: AlarmProbability}, ChangeCount: progress.ChangeCount, Faults: progress.Faults}
-	address, teamAddress := person.Address(), client.AddressTeamPrefix+person.Team
-	isOwnAddress := newAddressMatcher(person)
-	var open, ended []*entry
-	answered, pages := l.filterWithPages(func(e *entry) bool {
-		if e.isVisibleTo(person.Phone) {
-			alerts.addEntry(e, address)
-			if e.kind == KindMayday && e.isOpen() {
-				open = append(open, e)
-			} else if e.kind == KindMayday {
-				ended = append(ended, e)
-			}
+	alerts := Alerts{Totals: Totals{AlarmProbability: fold.AlarmProbability}, ChangeCount: progress.ChangeCount, Faults: progress.Faults}
+	address, isOwnAddress := person.Address(), newAddressMatcher(l.handheld.GetRoster(), person)
+	var open, ended, answered []*entry
+	pages := l.visitResidentEntries(func(e *entry) {
+		if !e.isVisibleTo(person.Phone) {
+			return
 		}
-		return slices.ContainsFunc(e.assignees, isOwnAddress) || e.cursor > after && slices.ContainsFunc(e.answered, isOwnAddress)
+		alerts.addEntry(e, address)
+		if e.kind == fold.KindMayday && e.isOpen() {
+			open = append(open, e)
+		} else if e.kind == fold.KindMayday {
+			ended = append(ended, e)
+		}
+		if e.isOpen() && isOwnAddress(e.assigneeAddress) || e.cursor > after && slices.ContainsFunc(e.answered, isOwnAddress) {
+			answered = append(answered, e)
+		}
 	})
-	alerts.addPages(pages)
+	alerts.addPages(pages, address)
 	slices.SortFunc(open, compareByChange)
 	slices.SortFunc(answered, compareByChange)
 	var maydayErr, answerErr error
 	alerts.Maydays, maydayErr = l.readEntries(ctx, append(open, selectFirst(ended, maxEndedMaydays, compareByChange)...))
-	SortMaydays(alerts.Maydays)
-	alerts.Answered, answerErr = l.readEntries(ctx, selectOnePerAssignment(answered, isOwnAddress))
-	for index, record := range alerts.Answered {
-		view := record.getAssigneeView(isOwnAddress, address, teamAddress)
-		if view.Kind == KindReference {
-			view = view.restrictSubjects(isOwnAddress)
-		} else if view.Kind == KindMayday && !hasReader(view.Readers, person.Phone) && !isOwnAddress(view.AssigneeAddress) {
-			view = view.restrictMaydayTexts().restrictSubjects(isOwnAddress)
+	fold.SortMaydays(alerts.Maydays)
+	alerts.Answered, answerErr = l.readEntries(ctx, answered)
+	for _, records := range [][]*fold.Incident{alerts.Maydays, alerts.Answered} {
+		for index, record := range records {
+			records[index] = respellAssignees(restrictToReader(record, person.Phone), person, isOwnAddress)
 		}
-		alerts.Answered[index] = l.redactSubjects(view, person.Phone)
-	}
-	for index, record := range alerts.Maydays {
-		alerts.Maydays[index] = l.redactSubjects(record, person.Phone)
 	}
 	return alerts, errors.Join(maydayErr, answerErr)
 }
 
-// newAddressMatcher returns a function that reports whether an address names person or its team.
-func newAddressMatcher(person roster.Contact) func(string) bool {
-	address, teamAddress := person.Address(), client.AddressTeamPrefix+person.Team
-	phoneSuffix := "@" + person.ID.String()
-	return func(other string) bool {
-		if strings.HasPrefix(other, client.AddressTeamPrefix) {
-			return identity.FoldCallsign(other) == identity.FoldCallsign(teamAddress)
+// newAddressMatcher returns a function that reports whether an address names person, its team, or that person on a handheld
+// that this one has replaced. A command post that has not heard of a phone keeps its operator's spelling.
+func newAddressMatcher(contacts *roster.Roster, person roster.Contact) func(string) bool {
+	return func(address string) bool {
+		if address == "" {
+			return false
 		}
-		// A command post that has not heard of a phone keeps its operator's spelling.
-		return other == address || strings.HasSuffix(other, phoneSuffix) && identity.FoldCallsign(other) == identity.FoldCallsign(address)
+		scope := event.ParseScope(address)
+		if scope.Kind == event.ScopeTeam {
+			return person.Team != "" && scope == event.NewTeamScope(person.Team)
+		}
+		return slices.Contains(event.ListMembers(contacts, scope), person.ID) && identity.FoldCallsign(scope.Name) == identity.FoldCallsign(person.Phone)
 	}
 }
 
-// selectOnePerAssignment keeps one of the entries that a response has briefed together: an open incident,
-// or else an open reference. The command post's incident lasts while any of its messages does.
-func selectOnePerAssignment(entries []*entry, isOwnAddress func(string) bool) []*entry {
-	getRank := func(e *entry) int {
-		isLive := e.isOpen() && !e.hasEndState
-		return slices.Index([]bool{isLive && e.kind != KindReference, isLive, e.kind != KindReference, true}, true)
-	}
-	shown := map[string]*entry{}
-	for _, e := range entries {
-		if other := shown[e.actionID]; other == nil || cmp.Or(cmp.Compare(getRank(e), getRank(other)), cmp.Compare(e.id, other.id)) < 0 {
-			shown[e.actionID] = e
-		}
-	}
-	return slices.DeleteFunc(entries, func(e *entry) bool {
-		hasOtherAssignment := !isOwnAddress(e.assigneeAddress) && slices.ContainsFunc(e.assignees, isOwnAddress)
-		return e.actionID != "" && shown[e.actionID] != e && !hasOtherAssignment
-	})
-}
-
-// getAssigneeView returns a copy that shows the person's own assignment, if the incident has one, and that spells
-// the person and the team as ownAddress and teamAddress do.
-func (i *Incident) getAssigneeView(isOwnAddress func(string) bool, ownAddress, teamAddress string) *Incident {
-	view := i.clone()
-	for _, taken := range i.listAssignments() {
-		if isOwnAddress(taken.AssigneeAddress) && !isOwnAddress(view.AssigneeAddress) {
-			view.showAssignment(taken)
-		}
-	}
+// respellAssignees returns a copy whose assignments spell person and its team as the pages expect.
+func respellAssignees(record *fold.Incident, person roster.Contact, isOwnAddress func(string) bool) *fold.Incident {
+	view := new(*record)
+	view.Actions = slices.Clone(view.Actions)
 	addresses := []*string{&view.AssigneeAddress}
 	for index := range view.Actions {
 		addresses = append(addresses, &view.Actions[index].AssigneeAddress)
 	}
 	for _, address := range addresses {
 		if strings.HasPrefix(*address, client.AddressTeamPrefix) && isOwnAddress(*address) {
-			*address = teamAddress
+			*address = client.AddressTeamPrefix + person.Team
 		} else if isOwnAddress(*address) {
-			*address = ownAddress
+			*address = person.Address()
 		}
 	}
 	return view

@@ -1,152 +1,360 @@
 package incident
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
+	"unique"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/wire"
+	"github.com/vuhara/swarmnet/internal/mission/event"
+	"github.com/vuhara/swarmnet/internal/mission/fold"
 	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/store"
 )
 
+// The entries of most findings are on disk. Page n has those whose revision is in [n, n+1) × pageEntryCount, so a change
+// moves an entry to the newest page. A page only grows, and its outline says which entries are current. A query that holds
+// the outlines of one moment therefore sees each finding exactly once.
 const (
-	pageEntryCount = 256
+	pageEntryCount = 512
 	// pageReadCount is the number of pages that one read of the disk returns.
-	pageReadCount = 64
+	pageReadCount = 32
 )
 
-// indexPage describes pageEntryCount evicted entries on disk. It is immutable.
-type indexPage struct {
-	number       int
-	isRestored   [pageEntryCount]bool // the entry is in memory again, or on a later page
-	totals       Totals               // of the other entries
-	changeNumber uint64               // the highest of its entries
+// pageOutline is the part of a page that stays in memory. It is immutable.
+type pageOutline struct {
+	number    uint64
+	isCurrent [pageEntryCount / 64]uint64 // one bit for each revision
+	groups    []entryGroup
 }
 
-func getPageKey(number int) string { return fmt.Sprint(pagePrefix, number) }
+// groupKey holds the fields by which the usual queries select findings.
+type groupKey struct {
+	state      string
+	status     client.ResponseStatus
+	verdict    client.Verdict
+	batchID    string
+	ownAddress string // of the sender, if that is a person of this handheld
+}
 
-// newPageWrite encodes the fields of entries that a query or a catch-up uses.
-func newPageWrite(number int, entries []*entry) store.Operation {
-	var buffer wire.Buffer
-	for _, e := range entries {
-		buffer = buffer.Text(e.id).Text(e.state).Text(string(e.status)).Text(string(e.verdict)).Text(e.address).Text(e.batchID).Text(e.text).
-			Node(e.author).Uint(e.revision).Uint(e.cursor).Uint(e.changeNumber).Int(e.sizeBytes).Fixed64(math.Float64bits(e.probability)).Bool(e.at != nil)
-		if e.at != nil {
-			buffer = buffer.Int(int64(e.at.X)).Int(int64(e.at.Y)) // see RoundPoint
-		}
-		for _, keys := range [][]string{e.keys, e.groupKeys} {
-			buffer = buffer.Size(len(keys))
-			for _, key := range keys {
-				buffer = buffer.Text(key)
-			}
-		}
+// entryGroup summarizes the current entries of a page that have one groupKey.
+type entryGroup struct {
+	groupKey
+	count           int
+	likelyCount     int    // the open ones of at least fold.AlarmProbability
+	likelyCursor    uint64 // the highest of those
+	probability     float64
+	highest, latest match
+}
+
+func (g *entryGroup) isOpen() bool {
+	return g.state == fold.StateActive && g.status != client.ResponseClosed
+}
+
+func (g *entryGroup) addEntry(e *entry) {
+	if g.count++; g.count == 1 || compareByRank(e.getMatch(), g.highest) < 0 {
+		g.highest = e.getMatch()
 	}
-	return store.Operation{Key: getPageKey(number), Value: buffer, Archive: true}
+	if e.revision > g.latest.revision {
+		g.latest = e.getMatch()
+	}
+	if g.probability = max(g.probability, e.probability); e.isOpen() && e.probability >= fold.AlarmProbability {
+		g.likelyCount, g.likelyCursor = g.likelyCount+1, max(g.likelyCursor, e.cursor)
+	}
 }
 
-// visitEntries calls visit with each entry of data that is not restored. The entry is valid only during that call,
-// and its strings share the memory of the whole page.
-func (p *indexPage) visitEntries(data []byte, visit func(slot int, e *entry)) {
-	reader, text, e, at := wire.NewReader(data), string(data), &entry{kind: KindSurvivor}, &Point{}
+func (p *pageOutline) hasEntry(revision uint64) bool {
+	return revision/pageEntryCount == p.number && p.isCurrent[revision%pageEntryCount/64]&(1<<(revision%64)) != 0
+}
+
+func (x *index) listPages() []*pageOutline { return slices.Clone(x.outlines) }
+
+func (x *index) findPage(number uint64) (position int, isFound bool) {
+	return slices.BinarySearchFunc(x.outlines, number, func(page *pageOutline, number uint64) int { return cmp.Compare(page.number, number) })
+}
+
+func (x *index) setPage(page *pageOutline) {
+	if position, isFound := x.findPage(page.number); isFound {
+		x.outlines[position] = page
+	} else {
+		x.outlines = slices.Insert(x.outlines, position, page)
+	}
+}
+
+func getPageKey(prefix string, number uint64) string { return fmt.Sprintf("%s%012d", prefix, number) }
+
+func appendTieBreak(buffer wire.Buffer, tie tieBreak) wire.Buffer {
+	return buffer.Uint(uint64(math.Float32bits(tie.confidence))).Int(int64(tie.personCount)).Int(tie.sentMS)
+}
+
+func readTieBreak(reader *wire.Reader) tieBreak {
+	return tieBreak{math.Float32frombits(uint32(reader.Uint())), int32(reader.Int()), reader.Int()}
+}
+
+func appendEntry(buffer wire.Buffer, e *entry) wire.Buffer {
+	buffer = buffer.Uint(e.revision).Text(e.id).Text(e.state).Text(string(e.status)).Text(string(e.verdict)).Text(e.address).Text(e.assigneeAddress).
+		Text(e.batchID).Text(e.text).Uint(e.cursor).Fixed64(math.Float64bits(e.probability))
+	if buffer = appendTieBreak(buffer, e.tieBreak).Bool(e.at != nil); e.at != nil {
+		buffer = buffer.Int(int64(e.at.X)).Int(int64(e.at.Y)) // see fold.RoundPoint
+	}
+	buffer = buffer.Size(len(e.keys))
+	for _, key := range e.keys {
+		buffer = buffer.Text(key)
+	}
+	return buffer
+}
+
+// visitEntries calls visit with each current entry of content. The entry is valid only during that call, and its strings
+// share the memory of the whole page.
+func (p *pageOutline) visitEntries(content []byte, visit func(*entry)) {
+	reader, text, e, at := wire.NewReader(content), string(content), &entry{kind: fold.KindSurvivor}, &fold.Point{}
 	readText := func() string {
 		value := reader.Bytes()
-		end := len(data) - reader.GetRemainingBytes()
+		end := len(content) - reader.GetRemainingBytes()
 		return text[end-len(value) : end]
 	}
-	readKeys := func(keys []string) []string {
-		for range reader.Count(2 * maxIncidentMessages) {
-			keys = append(keys, readText())
-		}
-		return keys
-	}
-	for slot, isRestored := range p.isRestored {
-		e.id, e.state, e.status, e.verdict = readText(), readText(), client.ResponseStatus(readText()), client.Verdict(readText())
-		e.address, e.batchID, e.text = readText(), readText(), readText()
-		e.author, e.revision, e.cursor, e.changeNumber, e.sizeBytes = reader.Node(), reader.Uint(), reader.Uint(), reader.Uint(), reader.Int()
-		e.probability, e.at = math.Float64frombits(reader.Fixed64()), nil
+	for reader.More() {
+		e.revision, e.id, e.state, e.status, e.verdict = reader.Uint(), readText(), readText(), client.ResponseStatus(readText()), client.Verdict(readText())
+		e.address, e.assigneeAddress, e.batchID, e.text = readText(), readText(), readText(), readText()
+		e.cursor, e.probability, e.tieBreak, e.at, e.keys = reader.Uint(), math.Float64frombits(reader.Fixed64()), readTieBreak(reader), nil, e.keys[:0]
 		if reader.Bool() {
 			at.X, at.Y, e.at = float64(reader.Int()), float64(reader.Int()), at
 		}
-		e.keys, e.groupKeys, e.order = readKeys(e.keys[:0]), readKeys(e.groupKeys[:0]), e.getOrder()
-		if !isRestored && e.id != "" {
-			visit(slot, e)
+		for range reader.Count(reader.GetRemainingBytes()) {
+			e.keys = append(e.keys, readText())
+		}
+		if e.order, e.changeNumber = e.getOrder(), e.revision; p.hasEntry(e.revision) {
+			visit(e)
 		}
 	}
 }
 
-// visitPages reads pages from the disk, and calls visit as indexPage.visitEntries does.
-func (l *Log) visitPages(ctx context.Context, pages []*indexPage, visit func(slot int, e *entry)) error {
+// summarize derives the groups from content.
+func (p *pageOutline) summarize(content []byte, self mesh.NodeID) {
+	var groups []entryGroup
+	positions := map[groupKey]int{}
+	p.visitEntries(content, func(e *entry) {
+		key := groupKey{e.state, e.status, e.verdict, e.batchID, ""}
+		if event.ParseScope(e.address).Handheld == self {
+			key.ownAddress = e.address
+		}
+		position, isKnown := positions[key]
+		if !isKnown {
+			position, positions[key], groups = len(groups), len(groups), append(groups, entryGroup{groupKey: key})
+		}
+		groups[position].addEntry(e)
+	})
+	p.groups = groups
+	p.decode(p.encode()) // releases the page's text
+}
+
+func (p *pageOutline) encode() (buffer wire.Buffer) {
+	for _, word := range p.isCurrent {
+		buffer = buffer.Fixed64(word)
+	}
+	buffer = buffer.Size(len(p.groups))
+	for _, g := range p.groups {
+		buffer = buffer.Text(g.state).Text(string(g.status)).Text(string(g.verdict)).Text(g.batchID).Text(g.ownAddress).
+			Size(g.count).Size(g.likelyCount).Uint(g.likelyCursor).Fixed64(math.Float64bits(g.probability))
+		for _, first := range []match{g.highest, g.latest} {
+			if g.batchID == "" { // only a batch is listed without reading its page
+				first.id = ""
+			}
+			buffer = appendTieBreak(buffer.Text(first.id).Fixed64(math.Float64bits(first.order)), first.tieBreak).Uint(first.revision)
+		}
+	}
+	return buffer
+}
+
+func (p *pageOutline) decode(value []byte) (isValid bool) {
+	reader := wire.NewReader(value)
+	readName := func() string { return unique.Make(reader.Text()).Value() }
+	readMatch := func() match {
+		return match{reader.Text(), math.Float64frombits(reader.Fixed64()), readTieBreak(reader), reader.Uint()}
+	}
+	for index := range p.isCurrent {
+		p.isCurrent[index] = reader.Fixed64()
+	}
+	p.groups = make([]entryGroup, reader.Count(pageEntryCount))
+	for index := range p.groups {
+		p.groups[index] = entryGroup{
+			groupKey{readName(), client.ResponseStatus(readName()), client.Verdict(readName()), readName(), readName()},
+			reader.Size(), reader.Size(), reader.Uint(), math.Float64frombits(reader.Fixed64()), readMatch(), readMatch(),
+		}
+	}
+	return reader.Err() == nil
+}
+
+func (l *Log) loadOutlines(ctx context.Context) error {
+	var damaged []*pageOutline
+	err := l.handheld.VisitRecords(ctx, outlinePrefix, func(stored service.Record) error {
+		if err := checkReadable(stored); err != nil {
+			return err
+		}
+		page := &pageOutline{}
+		page.number, _ = strconv.ParseUint(strings.TrimPrefix(stored.Key, outlinePrefix), 10, 64) // getPageKey formatted it
+		if !page.decode(stored.Value) {
+			damaged = append(damaged, &pageOutline{number: page.number})
+		}
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.index.setPage(page)
+		l.index.changeCount = max(l.index.changeCount, page.number*pageEntryCount)
+		for _, group := range page.groups {
+			l.index.changeCount = max(l.index.changeCount, group.latest.revision)
+		}
+		return nil
+	})
+	if err != nil || damaged == nil {
+		return err
+	}
+	contents, err := l.rebuildPages(ctx, damaged, true)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for index := 0; err == nil && index < len(damaged); index++ {
+		l.storePages(pageSet{damaged[index].number: {damaged[index], contents[index], true}})
+	}
+	return err
+}
+
+// visitPages reads pages from the disk, and calls visit as pageOutline.visitEntries does.
+func (l *Log) visitPages(ctx context.Context, pages []*pageOutline, visit func(*entry)) error {
 	for chunk := range slices.Chunk(pages, pageReadCount) {
 		contents, err := l.readPages(ctx, chunk)
 		if err != nil {
-			return fmt.Errorf("read the index of the findings: %w", err)
+			return err
 		}
-		for _, page := range chunk {
-			page.visitEntries(contents[page.number], visit)
+		for index, page := range chunk {
+			page.visitEntries(contents[index], visit)
 		}
 	}
 	return nil
 }
 
-// readPages returns the contents of pages by their numbers. It derives the unreadable ones from the records, and writes them again.
-func (l *Log) readPages(ctx context.Context, pages []*indexPage) (map[int][]byte, error) {
+// readPages derives a damaged page from the records of the findings, and makes it part of the next write.
+func (l *Log) readPages(ctx context.Context, pages []*pageOutline) ([][]byte, error) {
 	keys := make([]string, len(pages))
 	for index, page := range pages {
-		keys[index] = getPageKey(page.number)
+		keys[index] = getPageKey(pagePrefix, page.number)
 	}
-	stored, err := l.handheld.ReadRecords(ctx, keys)
-	contents, rebuilt := map[int][]byte{}, map[int][]*entry{}
-	for index, record := range stored {
-		if record.Err == nil {
-			contents[pages[index].number] = record.Value
-		} else {
-			rebuilt[pages[index].number] = slices.Repeat([]*entry{{}}, pageEntryCount)
+	contents, err := l.readValues(ctx, keys)
+	if err == nil && slices.ContainsFunc(contents, func(content []byte) bool { return content == nil }) {
+		var rebuilt [][]byte
+		rebuilt, err = l.rebuildPages(ctx, pages, false)
+		for index := 0; err == nil && index < len(pages); index++ {
+			if contents[index] == nil {
+				contents[index] = rebuilt[index]
+				l.rebuiltPages.Store(pages[index].number, rebuilt[index])
+				l.wake()
+			}
 		}
 	}
-	if err == nil && len(rebuilt) > 0 {
-		err = l.rebuildEntries(ctx, rebuilt)
-	}
 	if err != nil {
-		return nil, err
-	}
-	for number, entries := range rebuilt {
-		write := newPageWrite(number, entries)
-		l.handheld.PostRecords([]store.Operation{write})
-		contents[number] = write.Value
+		return nil, fmt.Errorf("read the index of the findings: %w", err)
 	}
 	return contents, nil
 }
 
-// rebuildEntries fills in the entries of the pages with the numbers in entriesByPage.
-func (l *Log) rebuildEntries(ctx context.Context, entriesByPage map[int][]*entry) error {
-	self, origin := l.handheld.GetContact().ID, l.handheld.GetRoster().Origin
-	return l.handheld.VisitRecords(ctx, recordPrefix, func(stored service.Record) error {
-		if errors.Is(stored.Err, store.ErrUnreadable) { // it has no key, and ends the scan
+// storeRebuiltPages runs on the goroutine of Run. It keeps a page that has been written since it was rebuilt.
+func (l *Log) storeRebuiltPages(ctx context.Context) {
+	for number, content := range l.rebuiltPages.Range {
+		l.rebuiltPages.Delete(number)
+		key := getPageKey(pagePrefix, number.(uint64))
+		if values, err := l.readValues(ctx, []string{key}); err == nil && values[0] == nil {
+			l.mutex.Lock()
+			l.put(key, content.([]byte))
+			l.mutex.Unlock()
+		}
+	}
+}
+
+// rebuildPages returns the contents of pages. With marksCurrent it also fills in their isCurrent.
+func (l *Log) rebuildPages(ctx context.Context, pages []*pageOutline, marksCurrent bool) ([][]byte, error) {
+	contents := make([][]byte, len(pages))
+	err := l.handheld.VisitRecords(ctx, findingPrefix, func(stored service.Record) error {
+		if errors.Is(stored.Err, store.ErrUnreadable) {
 			return stored.Err
 		}
-		id := strings.TrimPrefix(stored.Key, recordPrefix)
-		l.mutex.RLock()
-		defer l.mutex.RUnlock()
-		for _, location := range l.index.evicted.findByKey(id) {
-			entries := entriesByPage[location.getPageNumber()]
-			if entries == nil {
-				continue
+		if record := decodeIncident(stored.Value); record != nil {
+			if index := slices.IndexFunc(pages, func(page *pageOutline) bool { return page.number == record.Revision/pageEntryCount }); index >= 0 {
+				if contents[index] = appendEntry(contents[index], newEntry(record, fold.Viewpoint{})); marksCurrent {
+					pages[index].isCurrent[record.Revision%pageEntryCount/64] |= 1 << (record.Revision % 64)
+				}
 			}
-			record, err := decodeRecord[Incident](stored)
-			if err != nil {
-				return err
-			}
-			rebuilt := &entry{id: id, state: StateActive} // a query that selects a damaged record reports its loss
-			if record != nil {
-				rebuilt = newEntry(record, self, origin)
-			}
-			rebuilt.changeNumber, entries[location.getSlot()] = l.index.evicted.pages[location.getPageNumber()].changeNumber, rebuilt
 		}
 		return nil
 	})
+	for index := range contents {
+		contents[index] = append([]byte{}, contents[index]...)
+	}
+	return contents, err
+}
+
+// changedPage is a copy of a page that a refold changes.
+type changedPage struct {
+	outline    *pageOutline
+	content    []byte
+	isAppended bool
+}
+
+// pageSet holds changed pages by their numbers.
+type pageSet map[uint64]*changedPage
+
+// readAffectedPages returns the pages of the entries stale, and the newest page if it has room.
+func (r *refold) readAffectedPages(stale []*entry) (pageSet, error) {
+	numbers := []uint64{(r.index.changeCount + 1) / pageEntryCount}
+	for _, previous := range stale {
+		if r.index.byID[previous.id] == nil {
+			numbers = appendDistinct(numbers, previous.revision/pageEntryCount)
+		}
+	}
+	var outlines []*pageOutline
+	for _, number := range numbers {
+		if position, isFound := r.index.findPage(number); isFound {
+			outlines = append(outlines, r.index.outlines[position])
+		}
+	}
+	contents, err := r.readPages(r.ctx, outlines)
+	pages := pageSet{}
+	for index, content := range contents {
+		pages[outlines[index].number] = &changedPage{outline: new(*outlines[index]), content: slices.Clip(content)}
+	}
+	return pages, err
+}
+
+func (s pageSet) removeEntry(revision uint64) {
+	if page := s[revision/pageEntryCount]; page != nil {
+		page.outline.isCurrent[revision%pageEntryCount/64] &^= 1 << (revision % 64)
+	}
+}
+
+func (s pageSet) addEntry(added *entry) {
+	number := added.revision / pageEntryCount
+	if s[number] == nil {
+		s[number] = &changedPage{outline: &pageOutline{number: number}}
+	}
+	s[number].content, s[number].isAppended = appendEntry(s[number].content, added), true
+	s[number].outline.isCurrent[added.revision%pageEntryCount/64] |= 1 << (added.revision % 64)
+}
+
+// storePages needs the mutex.
+func (l *Log) storePages(pages pageSet) {
+	for number, page := range pages {
+		if position, isFound := l.index.findPage(number); isFound && !page.isAppended && l.index.outlines[position].isCurrent == page.outline.isCurrent {
+			continue
+		}
+		page.outline.summarize(page.content, l.viewpoint.Self)
+		l.index.setPage(page.outline)
+		if l.put(getPageKey(outlinePrefix, number), page.outline.encode()); page.isAppended {
+			l.put(getPageKey(pagePrefix, number), page.content)
+		}
+	}
 }

@@ -3,69 +3,29 @@ package incident
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"maps"
-	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/vuhara/swarmnet/client"
-	"github.com/vuhara/swarmnet/internal/base/geo"
-	"github.com/vuhara/swarmnet/internal/mission/roster"
+	"github.com/vuhara/swarmnet/internal/mission/event"
+	"github.com/vuhara/swarmnet/internal/mission/fold"
+	"github.com/vuhara/swarmnet/internal/mission/replica"
+	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/service"
 )
 
 const (
-	// PositionSourceLastKnown marks the sender's last known position, in place of one that the message lacks.
-	PositionSourceLastKnown = "last_known"
-	trackingInterval        = time.Second
-	// maxPhoneFixAge is how long a phone's own fix is preferred to the position of its handheld.
-	maxPhoneFixAge = 2 * time.Minute
-	// positionRefreshInterval is how often the time of an unchanged last known position is renewed.
-	positionRefreshInterval = 30 * time.Second
-	// maxTrackedRunCount bounds Incident.TrackedReportIDs.
-	maxTrackedRunCount = 8
-	// maxTrackedPerPass bounds the work of one pass. Map order selects other incidents in the next.
-	maxTrackedPerPass = 200
+	trackingInterval = time.Second
+	// minPositionInterval is the shortest time between two position events of one person.
+	minPositionInterval = 5 * time.Second
+	// maxFixAge is the age up to which a fix says where its person is now.
+	maxFixAge = 2 * time.Minute
 )
-
-// Point is a position in whole metres east and north of the mission's origin.
-type Point struct {
-	X float64 `json:"x"`
-	Y float64 `json:"y"`
-}
-
-// RoundPoint converts p.
-func RoundPoint(p geo.Point) Point { return Point{math.Round(p.X), math.Round(p.Y)} }
-
-// ProjectPosition returns nil for a nil position.
-func ProjectPosition(origin geo.Origin, position *client.Position) *Point {
-	if position == nil {
-		return nil
-	}
-	return new(RoundPoint(origin.Project(position.Latitude, position.Longitude)))
-}
-
-// UnprojectPoint is the inverse of ProjectPosition.
-func UnprojectPoint(origin geo.Origin, p geo.Point) *client.Position {
-	latitude, longitude := origin.Unproject(p)
-	return &client.Position{Latitude: latitude, Longitude: longitude}
-}
-
-// gridCell is a square of the mission's frame.
-type gridCell struct{ column, row int }
-
-func getGridCell(point geo.Point, sideM float64) gridCell {
-	return gridCell{int(math.Floor(point.X / sideM)), int(math.Floor(point.Y / sideM))}
-}
-
-// HasMoved reports whether only one of the positions is known, or they are at least service.MinMovementM apart.
-func HasMoved(from, to *client.Position) bool {
-	if from == nil || to == nil {
-		return from != to
-	}
-	return geo.Origin{Latitude: from.Latitude, Longitude: from.Longitude}.Project(to.Latitude, to.Longitude).Length() >= service.MinMovementM
-}
 
 // PositionSource returns rescuers' positions.
 type PositionSource func(ctx context.Context) ([]service.PositionReport, error)
@@ -73,204 +33,180 @@ type PositionSource func(ctx context.Context) ([]service.PositionReport, error)
 // SetPositionSource adds source to the positions that rescuers share with the handheld.
 func (l *Log) SetPositionSource(source PositionSource) { l.positionSource.Store(&source) }
 
-// knownPosition is where a rescuer was reported, and when.
-type knownPosition struct {
-	position   *client.Position
-	reportedAt time.Time
-	reportID   string // see service.PositionReport
+// positionTracker writes the position register of each person of this handheld who has an open mayday or urgent message.
+// Only that handheld writes it, so all others agree on it whatever their clocks, and whichever reports they have heard.
+type positionTracker struct {
+	// records holds the open maydays and messages that are from this handheld, or that have no position.
+	records map[string]*fold.Incident
+	sentAt  map[string]time.Time // of the latest position event, by address
+	// firstFixes stands in, by mayday ID, for the SenderStart of a mayday that was sent before its handheld had a fix.
+	firstFixes map[string]*client.Position
 }
 
-// getKnownPositions returns the newest position of each address. It omits a source that fails.
-func (t *transaction) getKnownPositions() map[string]knownPosition {
-	if t.positions != nil {
-		return t.positions
-	}
-	reports, _ := t.log.handheld.ListPositions(t.ctx)
-	if source := t.log.positionSource.Load(); source != nil {
-		added, _ := (*source)(t.ctx)
-		hasDevice := map[string]bool{} // source has the handheld's own fix, which a TAK device's position replaces
-		for _, report := range reports {
-			hasDevice[report.Address()] = report.DeviceCallsign != "" && report.Position != nil
+func newPositionTracker() positionTracker {
+	return positionTracker{map[string]*fold.Incident{}, map[string]time.Time{}, map[string]*client.Position{}}
+}
+
+// watchIncident is called with each loaded or changed incident.
+func (l *Log) watchIncident(record *fold.Incident, isChanged bool) {
+	delete(l.tracker.records, record.ID)
+	isOwn := record.SenderID == l.viewpoint.Self
+	switch {
+	case !record.IsOpen():
+		for _, id := range record.MessageIDs {
+			delete(l.tracker.firstFixes, id)
 		}
-		reports = append(slices.Clip(reports), slices.DeleteFunc(slices.Clone(added), func(report service.PositionReport) bool { return hasDevice[report.Address()] })...)
+	case record.Kind == fold.KindMayday && (isOwn || record.Position == nil),
+		record.Kind == fold.KindMessage && isOwn && (record.Assignee != "" || record.Position == nil && !record.IsPrivate),
+		record.Kind == fold.KindMessage && record.Position == nil && l.handheld.GetContact().IsCommandPost:
+		l.tracker.records[record.ID] = record
 	}
-	t.positions = map[string]knownPosition{}
-	now := time.Now().UTC()
+	l.assignments.watch(record, l.viewpoint, isChanged)
+}
+
+func (l *Log) unwatchIncident(id string) {
+	delete(l.tracker.records, id)
+	delete(l.assignments, id)
+}
+
+// listReportedPositions returns the newest position report of each address. It omits a source that fails.
+func (l *Log) listReportedPositions(ctx context.Context) map[string]service.PositionReport {
+	reports, _ := l.handheld.ListPositions(ctx)
+	newest := map[string]service.PositionReport{}
+	if source := l.positionSource.Load(); source != nil {
+		added, _ := (*source)(ctx)
+		reports = slices.Concat(reports, added)
+	}
 	for _, report := range reports {
-		if address := report.Address(); report.Position != nil && now.Add(-report.Age).After(t.positions[address].reportedAt) {
-			if previous := t.positions[address]; report.ReportID == "" && !HasMoved(previous.position, report.Position) { // source confirms that report
-				report.ReportID = previous.reportID
+		// source has the handheld's own fix, which a TAK device's position replaces.
+		if known, isKnown := newest[report.Address()]; report.Position != nil && (!isKnown || report.Age < known.Age && known.DeviceCallsign == "") {
+			newest[report.Address()] = report
+		}
+	}
+	return newest
+}
+
+// addReportedPosition gives an open mayday or message for which no event has a position the last one that this handheld has
+// heard. That is no part of the fold, and lasts until the sender's position event arrives.
+func (l *Log) addReportedPosition(record *fold.Incident, getReports func() map[string]service.PositionReport) (isAdded bool) {
+	if record.Position != nil || !record.IsOpen() || record.Kind != fold.KindMayday && (record.Kind != fold.KindMessage || !l.handheld.GetContact().IsCommandPost) {
+		return false
+	}
+	report, isKnown := getReports()[record.Address]
+	if !isKnown {
+		report, isKnown = getReports()[record.SenderID.String()]
+	}
+	if isKnown {
+		l.setReportedPosition(record, report.Position, time.Now().UTC().Add(-report.Age))
+	}
+	return isKnown
+}
+
+func (l *Log) setReportedPosition(record *fold.Incident, position *client.Position, fixedAt time.Time) {
+	record.Position, record.PositionSource, record.PositionAt = position, fold.PositionSourceLastKnown, fixedAt
+	record.At, record.IsPositionReported = fold.ProjectPosition(l.viewpoint.Roster.Origin, position), true
+	if record.Briefing != nil {
+		record.Briefing = new(*record.Briefing)
+		record.Briefing.Position, record.Briefing.PositionSource = position, record.PositionSource
+	}
+}
+
+// keepReportedPosition completes a result of the fold. previous may be nil.
+func (r *refold) keepReportedPosition(record, previous *fold.Incident) {
+	if record.Position == nil && previous != nil && previous.IsPositionReported {
+		r.setReportedPosition(record, previous.Position, previous.PositionAt)
+	}
+	r.addReportedPosition(record, func() map[string]service.PositionReport {
+		if r.reports == nil {
+			r.reports = r.listReportedPositions(r.ctx)
+		}
+		return r.reports
+	})
+}
+
+func (l *Log) trackPositions(ctx context.Context) (err error) {
+	own := map[string][]*fold.Incident{}
+	getReports := sync.OnceValue(func() map[string]service.PositionReport { return l.listReportedPositions(ctx) })
+	var locatedIDs []message.ID
+	for _, record := range l.tracker.records {
+		if record.SenderID == l.viewpoint.Self {
+			own[record.Address] = append(own[record.Address], record)
+		}
+		if l.addReportedPosition(new(*record), getReports) {
+			locatedIDs = append(locatedIDs, event.ParseIDs(record.ID)...)
+		}
+	}
+	if locatedIDs != nil {
+		r := l.beginRefold(ctx)
+		r.request(locatedIDs...)
+		err = r.run()
+	}
+	if len(own) == 0 || l.handheld.GetContact().IsRevoked {
+		return err
+	}
+	reports, listErr := l.handheld.ListOwnPositions(ctx)
+	for _, address := range slices.Sorted(maps.Keys(own)) {
+		report := service.PositionReport{Contact: own[address][0].GetContact(l.handheld.GetRoster())}
+		if index := slices.IndexFunc(reports, func(other service.PositionReport) bool { return other.Address() == address }); index >= 0 {
+			report = reports[index]
+		}
+		if time.Since(l.tracker.sentAt[address]) >= minPositionInterval && listErr == nil {
+			err = errors.Join(err, l.sendPosition(ctx, report, own[address]))
+		}
+	}
+	return errors.Join(err, listErr)
+}
+
+// selectPosition returns where the sender of records is, and the age of that position. It returns nil if nothing is known
+// beyond what records show. No fix is no news, and a handheld may lie elsewhere than its owner, so only its movement counts.
+func (t *positionTracker) selectPosition(report service.PositionReport, records []*fold.Incident) (_ *client.Position, age time.Duration) {
+	var latest *fold.Incident // of the latest mayday with the sender's own position
+	var located fold.MaydayMessage
+	for _, record := range records {
+		for _, mayday := range record.Maydays {
+			if mayday.Position != nil && mayday.PositionSource != client.PositionSourcePairedHandheld && (latest == nil || latest == record || record.LocatedClock > latest.LocatedClock) {
+				latest, located = record, mayday
 			}
-			t.positions[address] = knownPosition{report.Position, now.Add(-report.Age), report.ReportID}
 		}
 	}
-	return t.positions
+	isFresh := report.Position != nil && report.Age <= maxFixAge
+	switch {
+	case latest == nil && !isFresh && slices.ContainsFunc(records, func(record *fold.Incident) bool { return record.Position != nil && !record.IsPositionReported }):
+		return nil, 0
+	case latest == nil:
+		return report.Position, report.Age
+	case !isFresh:
+		return latest.GetDestination(), time.Since(cmp.Or(latest.TrackedAt, latest.PositionAt))
+	}
+	if located.SenderStart == nil && report.Phone == "" && t.firstFixes[located.ID] == nil {
+		t.firstFixes[located.ID] = report.Position
+	}
+	if fold.HasMoved(cmp.Or(located.SenderStart, t.firstFixes[located.ID]), report.Position) {
+		return report.Position, report.Age
+	}
+	return located.Position, report.Age
 }
 
-// isTracked reports whether the incident follows its sender's position. Afterwards it keeps the last one.
-func (i *Incident) isTracked(self roster.Contact) bool {
-	return i.IsOpen() && (i.Kind == KindMayday || i.Kind == KindMessage && self.IsCommandPost && (i.Position == nil || i.Assignee != ""))
-}
-
-// locateSender gives record its sender's last known position: as Position if its messages had none, and as
-// SenderPosition if the sender has left it. It reports whether the change is worth a write.
-func (t *transaction) locateSender(record *Incident) (isChanged bool) {
-	if !record.isTracked(t.self) {
-		return false
-	}
-	known, isKnown := t.getKnownPositions()[record.Address]
-	if !isKnown && record.Position == nil {
-		known = t.positions[record.SenderID.String()]
-	}
-	for _, instant := range []*time.Time{&record.PositionAt, &record.TrackedAt} {
-		if now := time.Now().UTC(); instant.After(now) { // the clock has stepped back
-			*instant, isChanged = now, true
-		}
-	}
-	if isChanged {
-		return true
-	}
-	if !record.precedesReport(known) || known.reportedAt.Before(record.TrackedAt) || record.PositionSource == client.PositionSourcePairedHandheld && time.Since(known.reportedAt) > maxPhoneFixAge {
-		return false
-	}
-	isLatest := known.reportID == getLast(record.TrackedReportIDs)
-	if !isLatest && slices.ContainsFunc(record.TrackedReportIDs, func(id string) bool {
-		order, isComparable := service.CompareReportIDs(known.reportID, id)
-		return isComparable && order <= 0
+// sendPosition sends the position of the person of report if one of its incidents records shows another.
+func (l *Log) sendPosition(ctx context.Context, report service.PositionReport, records []*fold.Incident) error {
+	position, age := l.tracker.selectPosition(report, records)
+	if position == nil || !slices.ContainsFunc(records, func(record *fold.Incident) bool {
+		return record.IsPositionReported || record.PositionSource == client.PositionSourcePairedHandheld || fold.HasMoved(record.GetDestination(), position)
 	}) {
-		return false
-	}
-	isChanged = record.applyKnownPosition(known)
-	if !isLatest && (isChanged || t.self.IsCommandPost && known.reportID != "") { // a rescuer takes no write for an unchanged position
-		record.TrackedReportIDs, isChanged = appendTrackedReport(record.TrackedReportIDs, known.reportID), true
-	}
-	return isChanged
-}
-
-// precedesReport reports whether known is later than Position. The PositionAt of a mayday is its arrival, which
-// a delay may put after a later report.
-func (i *Incident) precedesReport(known knownPosition) bool {
-	if located := selectLocatedMayday(i.listPositionMaydays()); located != nil && i.PositionSource == "" {
-		if order, _ := service.CompareReportIDs(known.reportID, located.LastReportID); order > 0 {
-			return true
-		}
-	}
-	return known.reportedAt.After(i.PositionAt)
-}
-
-// newRunMatcher returns a function that reports whether a report ID is of the same run as reportID.
-func newRunMatcher(reportID string) func(string) bool {
-	return func(other string) bool {
-		_, isComparable := service.CompareReportIDs(reportID, other)
-		return isComparable
-	}
-}
-
-// appendTrackedReport returns ids with reportID as the last, and the only one of its run. It returns nil for a report without an ID.
-func appendTrackedReport(ids []string, reportID string) []string {
-	if reportID == "" {
 		return nil
 	}
-	ids = append(slices.DeleteFunc(slices.Clone(ids), newRunMatcher(reportID)), reportID)
-	return ids[max(0, len(ids)-maxTrackedRunCount):]
-}
-
-// compareTrackedReports orders the last reports of two Incident.TrackedReportIDs. Those of different runs are
-// comparable if exactly one list has both runs.
-func compareTrackedReports(first, second []string) (order int, isComparable bool) {
-	if order, isComparable = service.CompareReportIDs(getLast(first), getLast(second)); isComparable {
-		return order, true
+	request := message.Request{
+		Content:    message.Content{ContentType: event.ContentTypePosition, Urgent: true, SenderPhone: report.Phone},
+		Recipients: l.handheld.GetRoster().GetAudience(l.viewpoint.Self),
 	}
-	if slices.ContainsFunc(first, newRunMatcher(getLast(second))) {
-		order++
+	request.Body, _ = json.Marshal(event.Position{Position: position, FixedAt: fold.GetValidTime(time.Now().UTC().Add(-max(0, age)).Truncate(time.Millisecond))}) // a valid position is finite
+	l.tracker.sentAt[report.Address()] = time.Now()
+	var options replica.Options
+	for _, record := range records {
+		options.MinClock = max(options.MinClock, record.LocatedClock+1)
 	}
-	if slices.ContainsFunc(second, newRunMatcher(getLast(first))) {
-		order--
+	if err := l.sendAutomatic(ctx, request, options); err != nil {
+		return fmt.Errorf("send the position of %s: %w", report.Address(), err)
 	}
-	return order, order != 0
-}
-
-// applyKnownPosition takes a report that is later than the incident's positions. It reports whether the change is worth a write.
-func (i *Incident) applyKnownPosition(known knownPosition) (isChanged bool) {
-	if i.Position == nil || i.PositionSource != "" {
-		isChanged = HasMoved(i.Position, known.position) || known.reportedAt.Sub(i.PositionAt) >= positionRefreshInterval
-		i.Position, i.PositionSource, i.PositionAt, i.SenderPosition = known.position, PositionSourceLastKnown, known.reportedAt, nil
-		i.TrackedAt = known.reportedAt
-		return isChanged
-	}
-	if i.SenderStart == nil && i.Handheld == "" {
-		i.SenderStart = known.position
-		return true
-	}
-	// A handheld may lie elsewhere than its owner, so only its movement counts.
-	if !HasMoved(i.Position, known.position) || !HasMoved(i.SenderStart, known.position) {
-		known.position = nil
-	}
-	if isChanged = HasMoved(i.SenderPosition, known.position); isChanged { // smaller steps must add up
-		i.SenderPosition, i.TrackedAt = known.position, known.reportedAt
-	}
-	return isChanged
-}
-
-// adoptTrackedPositions gives a command post the later position reports that it has missed and another post's briefings have.
-func (t *transaction) adoptTrackedPositions(record *Incident) {
-	for _, taken := range record.Actions {
-		if t.self.IsCommandPost && taken.Briefing != nil {
-			t.adoptTrackedPosition(record, taken.Briefing)
-		}
-	}
-}
-
-// adoptTrackedPosition reports whether told has a later position report than record, which then takes it.
-// The report IDs decide if they are comparable, and otherwise the clocks.
-func (t *transaction) adoptTrackedPosition(record *Incident, told *Briefing) (isAdopted bool) {
-	order, isComparable := compareTrackedReports(told.TrackedReportIDs, record.TrackedReportIDs)
-	if !isComparable {
-		order = told.TrackedAt.Compare(record.TrackedAt)
-		if order == 0 && record.TrackedReportIDs == nil { // a late mayday has replaced the position that record had adopted
-			order = len(told.TrackedReportIDs)
-		}
-	}
-	locatedID := record.getLocatedMaydayID()
-	if record.Kind != KindMayday && record.Kind != KindMessage || told.getDestination() == nil || order <= 0 || told.TrackedAt.IsZero() || told.TrackedAt.After(time.Now()) ||
-		locatedID != "" && !slices.Contains(told.MessageIDs, locatedID) || record.LaterMayday != nil && !record.hasMoveAfterLaterMayday(told) {
-		return false
-	}
-	ownID, reportIDs := t.getKnownPositions()[record.Address].reportID, slices.Clone(told.TrackedReportIDs)
-	for index, id := range reportIDs[:max(0, len(reportIDs)-1)] { // told also follows this post's last report of an earlier run
-		if order, _ := service.CompareReportIDs(ownID, id); order > 0 {
-			reportIDs[index] = ownID
-		}
-	}
-	if own, _ := service.CompareReportIDs(ownID, getLast(told.TrackedReportIDs)); own > 0 && t.locateSender(record) {
-		return true
-	}
-	record.TrackedAt, record.TrackedReportIDs, record.SenderPosition = slices.MaxFunc([]time.Time{told.TrackedAt, record.TrackedAt}, time.Time.Compare), reportIDs, nil
-	if record.Position == nil || record.PositionSource != "" {
-		record.Position, record.PositionSource, record.PositionAt = told.getDestination(), PositionSourceLastKnown, record.TrackedAt
-	} else if HasMoved(record.Position, told.getDestination()) {
-		record.SenderPosition, record.SenderStart = told.getDestination(), cmp.Or(record.SenderStart, record.Position)
-	}
-	t.locateSender(record)
-	return true
-}
-
-// trackSenders changes no revision, so that a moving sender does not reorder a listing.
-func (l *Log) trackSenders(ctx context.Context) error {
-	if len(l.trackedIDs) == 0 || time.Since(l.trackedAt) < trackingInterval {
-		return nil
-	}
-	l.trackedAt = time.Now()
-	ids := slices.Collect(maps.Keys(l.trackedIDs))
-	records, err := l.readIncidents(ctx, ids[:min(len(ids), maxTrackedPerPass)])
-	t := l.beginTransaction(ctx)
-	for _, record := range slices.DeleteFunc(records, isNil) {
-		located := record.clone()
-		if t.locateSender(located) {
-			t.indexIncident(located, true)
-			record = located
-		}
-		err = errors.Join(err, t.relayPosition(record))
-	}
-	return err
+	return nil
 }

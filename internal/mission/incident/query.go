@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/mission/fold"
 )
 
 // The values of Query.Status besides those of client.ResponseStatus, and of Query.Order and Query.Group.
@@ -28,7 +29,7 @@ var ErrInvalidQuery = errors.New("invalid query")
 // Bounds is a rectangle of the mission's frame, without its right and top edges.
 type Bounds struct{ Left, Bottom, Right, Top float64 }
 
-func (b Bounds) contains(at *Point) bool {
+func (b Bounds) contains(at *fold.Point) bool {
 	return at != nil && at.X >= b.Left && at.X < b.Right && at.Y >= b.Bottom && at.Y < b.Top
 }
 
@@ -45,7 +46,7 @@ func ParseBounds(text string) (b Bounds, err error) {
 type Query struct {
 	Reader                string // the callsign of a phone, or empty for the owner
 	Kind, Status, Verdict string
-	Batch                 string // a Batch.ID
+	Batch                 string // a fold.Batch.ID
 	MinProbability        float64
 	Bounds                *Bounds
 	IsUnlocated           bool
@@ -74,7 +75,7 @@ func ParseQuery(values url.Values) (query Query, err error) {
 	}
 	// Each parser returns what it expected, or "" for a valid value.
 	parsers := map[string]func(value string) string{
-		"kind":       parseChoice(&query.Kind, KindMayday, KindSurvivor, KindMarker, KindMessage),
+		"kind":       parseChoice(&query.Kind, fold.KindMayday, fold.KindSurvivor, fold.KindMarker, fold.KindMessage),
 		"status":     parseChoice(&query.Status, StatusOpen, "new", "acknowledged", "assigned", "closed", StatusEnded),
 		"verdict":    parseChoice(&query.Verdict, verdictNone, string(client.VerdictPerson), string(client.VerdictNotPerson)),
 		"order":      parseChoice(&query.Order, "change", OrderProbability),
@@ -125,15 +126,26 @@ func (q *Query) matchesStatus(e *entry) bool {
 	case StatusOpen:
 		return e.isOpen()
 	case StatusEnded:
-		return e.state != StateActive
+		return e.state != fold.StateActive
 	}
-	return string(e.status) == q.Status && (e.state == StateActive || e.status == client.ResponseClosed)
+	return string(e.status) == q.Status && (e.state == fold.StateActive || e.status == client.ResponseClosed)
 }
 
 func (q *Query) matchesEntry(e *entry) bool {
-	return e.changeNumber > q.ChangedAfter && e.kind != KindReference && (q.Kind == "" || e.kind == q.Kind) && q.matchesStatus(e) &&
+	return e.changeNumber > q.ChangedAfter && e.kind != fold.KindReference && (q.Kind == "" || e.kind == q.Kind) && q.matchesStatus(e) &&
 		(q.Before == 0 || e.revision < q.Before) && (!q.IsUnlocated || e.at == nil) &&
 		(q.Verdict == "" || string(e.verdict) == q.Verdict || e.verdict == "" && q.Verdict == verdictNone) &&
-		(q.MinProbability == 0 || e.kind != KindSurvivor || e.getRank() >= q.MinProbability) &&
+		(q.MinProbability == 0 || e.kind != fold.KindSurvivor || e.getRank() >= q.MinProbability) &&
 		(q.Batch == "" || e.batchID == q.Batch) && (q.Bounds == nil || q.Bounds.contains(e.at)) && strings.Contains(e.text, q.text)
+}
+
+// hasEntryFilter reports whether the query has a filter that an entryGroup does not answer.
+func (q *Query) hasEntryFilter() bool {
+	return q.MinProbability != 0 || q.Bounds != nil || q.IsUnlocated || q.text != ""
+}
+
+// matchesGroup reports whether an entry of group may match. Without hasEntryFilter, all of them do.
+func (q *Query) matchesGroup(group entryGroup) bool {
+	whole := Query{Kind: q.Kind, Status: q.Status, Verdict: q.Verdict, Batch: q.Batch}
+	return whole.matchesEntry(&entry{kind: fold.KindSurvivor, state: group.state, status: group.status, verdict: group.verdict, batchID: group.batchID, changeNumber: 1})
 }

@@ -13,23 +13,25 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/mission/event"
+	"github.com/vuhara/swarmnet/internal/mission/fold"
+	"github.com/vuhara/swarmnet/internal/mission/replica"
 	"github.com/vuhara/swarmnet/internal/mission/roster"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/store"
 )
 
 const (
 	maxAnswerBytes = 1000
 	// maxClosedMessages keeps the message IDs of a batch's closure within one message.
-	maxClosedMessages = 1000
+	maxClosedMessages = 500
 
 	pendingResponseTimeout, pendingResponsePollInterval = 30 * time.Second, 50 * time.Millisecond
 )
 
 // ErrChanged is wrapped by the error for a response whose author has not seen the incident as it is now.
 var ErrChanged = errors.New("the incident has changed")
-
-var actionStatuses = []client.ResponseStatus{client.ResponseAcknowledged, client.ResponseAssigned, client.ResponseClosed}
 
 // ResponseRequest is the body of POST /v1/console/responses.
 type ResponseRequest struct {
@@ -47,8 +49,8 @@ type ResponseRequest struct {
 func (r ResponseRequest) validate() error {
 	verdict := *cmp.Or(r.Verdict, new(client.Verdict))
 	switch {
-	case !slices.Contains(actionStatuses, r.Status):
-		return fmt.Errorf("status is %q, expected one of %v", r.Status, actionStatuses)
+	case !slices.Contains(event.Statuses, r.Status):
+		return fmt.Errorf("status is %q, expected one of %v", r.Status, event.Statuses)
 	case r.Status == client.ResponseAssigned && (r.Assignee == nil || *r.Assignee == ""):
 		return errors.New("status assigned needs an assignee")
 	case verdict != "" && verdict != client.VerdictPerson && verdict != client.VerdictNotPerson:
@@ -61,15 +63,15 @@ func (r ResponseRequest) validate() error {
 	return nil
 }
 
-func (r ResponseRequest) checkIncident(record *Incident) error {
+func (r ResponseRequest) checkIncident(record *fold.Incident) error {
 	switch last := getLast(record.Actions); {
-	case record.Kind == KindMarker || record.Kind != KindSurvivor && r.Verdict != nil:
+	case record.Kind == fold.KindMarker || record.Kind != fold.KindSurvivor && r.Verdict != nil:
 		return fmt.Errorf("%w: a %s takes no such response", message.ErrInvalidRequest, record.Kind)
-	case r.LatestMessageID != "" && r.LatestMessageID != record.getLatestMessageID():
+	case r.LatestMessageID != "" && r.LatestMessageID != record.GetLatestMessageID():
 		return fmt.Errorf("%w: it has a new message; read it, then act again", ErrChanged)
 	case r.LatestActionID != nil && *r.LatestActionID != last.MessageID:
 		return fmt.Errorf("%w: another operator has just %s it; check it, then act again", ErrChanged, last.Status)
-	case record.State != StateActive && r.Status == client.ResponseAssigned:
+	case record.State != fold.StateActive && r.Status == client.ResponseAssigned:
 		return fmt.Errorf("%w: its sender has %s it", ErrChanged, record.State)
 	}
 	return nil
@@ -78,7 +80,6 @@ func (r ResponseRequest) checkIncident(record *Incident) error {
 // assignee is a rescuer or a team.
 type assignee struct {
 	name, address string
-	handhelds     []mesh.NodeID
 }
 
 // resolveAssignee returns the zero value for an empty address.
@@ -93,14 +94,15 @@ func resolveAssignee(contacts *roster.Roster, address string) (assignee, error) 
 	case request.Channel == message.AllHands:
 		return assignee{}, fmt.Errorf("%w: assignee is %q, expected a rescuer or a team", message.ErrInvalidRequest, address)
 	case request.Channel != "":
-		return assignee{request.Channel, client.AddressTeamPrefix + request.Channel, request.Recipients}, nil
+		return assignee{request.Channel, client.AddressTeamPrefix + request.Channel}, nil
 	}
 	contact := contacts.GetPhone(request.Recipients[0], getLast(request.RecipientPhones).Callsign)
-	return assignee{FormatName(contact.Callsign, contact.Handheld), contact.Address(), request.Recipients}, nil
+	return assignee{fold.FormatName(contact.Callsign, contact.Handheld), contact.Address()}, nil
 }
 
 // Respond sends a command post's response, and returns the incident with it once the message is on disk.
-func (l *Log) Respond(ctx context.Context, request ResponseRequest, idempotencyKey string) (*Incident, error) {
+// A response that would change nothing is not sent.
+func (l *Log) Respond(ctx context.Context, request ResponseRequest, idempotencyKey string) (*fold.Incident, error) {
 	err := request.validate()
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", message.ErrInvalidRequest, err)
@@ -118,7 +120,7 @@ func (l *Log) Respond(ctx context.Context, request ResponseRequest, idempotencyK
 	if idempotencyKey != "" {
 		encoded, _ := json.Marshal([]any{idempotencyKey, request}) // strings always encode
 		digest = fmt.Sprintf("%.8x", sha256.Sum256(encoded))
-		if slices.ContainsFunc(record.Actions, func(taken Action) bool { return taken.RequestDigest == digest }) {
+		if slices.ContainsFunc(record.Actions, func(taken fold.Action) bool { return taken.RequestDigest == digest }) {
 			return record, nil
 		}
 	}
@@ -126,61 +128,25 @@ func (l *Log) Respond(ctx context.Context, request ResponseRequest, idempotencyK
 	if err != nil {
 		return nil, err
 	}
+	if response.Text == "" && response.Status == record.Status && response.AssigneeAddress == record.AssigneeAddress && response.Verdict == record.Verdict {
+		return record, nil
+	}
 	response.RequestDigest = digest
-	if response.Status == client.ResponseClosed {
-		response.MessageIDs = l.listWithdrawnAssigned(record)
-	} else if response.AssigneeAddress != record.AssigneeAddress {
-		err = l.closeWithdrawnAssigned(ctx, record)
-	}
-	if err == nil {
-		err = l.sendResponse(ctx, idempotencyKey, []*Incident{record}, response)
-	}
-	if err != nil {
+	if err := l.sendResponse(ctx, idempotencyKey, []*fold.Incident{record}, response); err != nil {
 		return nil, err
 	}
 	return l.getCurrentIncident(ctx, request.Incident)
-}
-
-// listWithdrawnAssigned returns the messages that another post has assigned together with record, and that are in
-// a withdrawn finding here. They keep that assignment open unless the closure of record names them too.
-func (l *Log) listWithdrawnAssigned(record *Incident) []string {
-	if record.Briefing == nil {
-		return nil
-	}
-	ids := slices.Clone(record.Briefing.MessageIDs)
-	l.mutex.RLock()
-	defer l.mutex.RUnlock()
-	for _, e := range l.index.entries { // a reassignment has replaced the briefing that named these
-		if e.state == StateWithdrawn && slices.ContainsFunc(record.Actions, func(taken Action) bool { return taken.MessageID == e.actionID }) {
-			ids = getUnion(ids, append([]string{e.id}, e.keys...))
-		}
-	}
-	return slices.DeleteFunc(ids, func(id string) bool {
-		found := l.index.findEntry(id)
-		return found == nil || found.id == record.ID || found.state != StateWithdrawn
-	})
-}
-
-// closeWithdrawnAssigned closes the findings of listWithdrawnAssigned before record gets another assignee. The
-// reassignment cannot name them, since this post would then tell the new assignee of their withdrawal.
-func (l *Log) closeWithdrawnAssigned(ctx context.Context, record *Incident) error {
-	ids := l.listWithdrawnAssigned(record)
-	findings, err := l.readEntries(ctx, l.filterEntries(func(e *entry) bool {
-		return slices.Contains(ids, e.id) && e.status != client.ResponseClosed && e.assigneeAddress == record.AssigneeAddress && e.assigneeAddress != "" && !e.hasEndState
-	}))
-	for _, withdrawn := range findings {
-		if err == nil {
-			err = l.sendResponse(ctx, "", []*Incident{withdrawn}, client.Response{Sequence: withdrawn.getLastSequence() + 1, Status: client.ResponseClosed})
-		}
-	}
-	return err
 }
 
 // awaitSentResponses is applyPending that also waits for the responses that are not yet on disk. Their requests
 // may have ended, and a further response must not get the same sequence number.
 func (l *Log) awaitSentResponses(ctx context.Context) error {
 	for timeout := time.After(pendingResponseTimeout); ; {
-		if err := l.applyPending(ctx); err != nil || !l.hasPendingResponse.Load() {
+		err := l.applyPending(ctx)
+		l.mutex.RLock()
+		hasPendingAction := l.status.HasPendingAction
+		l.mutex.RUnlock()
+		if err != nil || !hasPendingAction {
 			return err
 		}
 		select {
@@ -191,7 +157,7 @@ func (l *Log) awaitSentResponses(ctx context.Context) error {
 	}
 }
 
-func (l *Log) getCurrentIncident(ctx context.Context, id string) (*Incident, error) {
+func (l *Log) getCurrentIncident(ctx context.Context, id string) (*fold.Incident, error) {
 	err := l.applyPending(ctx)
 	if err != nil {
 		return nil, err
@@ -199,8 +165,16 @@ func (l *Log) getCurrentIncident(ctx context.Context, id string) (*Incident, err
 	return l.GetIncident(ctx, "", id)
 }
 
-func buildResponse(contacts *roster.Roster, record *Incident, request ResponseRequest) (client.Response, error) {
-	response := client.Response{Sequence: record.getLastSequence() + 1, Status: request.Status, Assignee: record.Assignee, AssigneeAddress: record.AssigneeAddress, Text: request.Text}
+// getLastSequence returns the highest sequence number of the actions.
+func getLastSequence(record *fold.Incident) (sequence uint32) {
+	for _, taken := range record.Actions {
+		sequence = max(sequence, taken.Sequence)
+	}
+	return sequence
+}
+
+func buildResponse(contacts *roster.Roster, record *fold.Incident, request ResponseRequest) (client.Response, error) {
+	response := client.Response{Sequence: getLastSequence(record) + 1, Status: request.Status, Assignee: record.Assignee, AssigneeAddress: record.AssigneeAddress, Text: request.Text}
 	if request.Assignee != nil {
 		assigned, err := resolveAssignee(contacts, *request.Assignee)
 		if err != nil {
@@ -217,94 +191,84 @@ func buildResponse(contacts *roster.Roster, record *Incident, request ResponseRe
 	return response, request.checkIncident(record)
 }
 
-// listResponseRecipients returns everybody who may have got a message of records, and their old and new assignees.
-func listResponseRecipients(contacts *roster.Roster, records []*Incident, assigneeAddress string) (recipients []mesh.NodeID) {
-	senders, addresses := map[Sender]bool{}, map[string]bool{assigneeAddress: true}
+// addressResponse returns a request for the command posts, the senders of records and their teams, and the old and new
+// assignees. Anybody else who has one of the roots gets the status from a repair, without the answer.
+func addressResponse(contacts *roster.Roster, self mesh.NodeID, records []*fold.Incident, assigneeAddress string) message.Request {
+	addresses := []string{client.AddressCommandPost, assigneeAddress}
+	var senders []fold.Sender
 	for _, record := range records {
-		senders[record.Sender] = true
+		senders = appendDistinct(senders, record.Sender)
 		for _, seen := range record.Sightings {
-			senders[seen.Sender] = true
+			senders = appendDistinct(senders, seen.Sender)
 		}
 		for _, taken := range record.Actions {
-			addresses[taken.AssigneeAddress] = true
-			if team, isTeam := strings.CutPrefix(taken.AssigneeAddress, client.AddressTeamPrefix); isTeam { // a member may return
-				recipients = append(recipients, contacts.ListFormerMembers(team)...)
+			addresses = appendDistinct(addresses, taken.AssigneeAddress)
+		}
+	}
+	request := message.Request{Recipients: []mesh.NodeID{self}}
+	for _, sender := range senders {
+		addresses = appendDistinct(addresses, sender.SenderID.String())
+		for _, team := range []string{sender.Team, contacts.GetContact(sender.SenderID).Team} {
+			if team != "" {
+				addresses = appendDistinct(addresses, client.AddressTeamPrefix+team)
 			}
 		}
-	}
-	for sender := range senders {
-		addresses[client.AddressTeamPrefix+sender.Team] = true // the sender may have changed teams, or have none
-		recipients = append(recipients, contacts.GetAudience(sender.SenderID)...)
-		if records[0].Kind == KindSurvivor { // a report does not name its recipients
-			recipients = append(recipients, contacts.ListFormerTeamMates(sender.SenderID)...)
+		if records[0].Kind == fold.KindSurvivor { // their maps show the finding
+			request.Recipients = append(request.Recipients, contacts.ListFormerTeamMates(sender.SenderID)...)
 		}
 	}
-	for address := range addresses {
-		assigned, _ := resolveAssignee(contacts, address) // a revoked assignee needs no notice, but its replacement may
-		_, handheld := splitAddress(address)
-		recipients = slices.Concat(recipients, assigned.handhelds, contacts.ListReplacements([]mesh.NodeID{handheld}))
+	for _, address := range slices.DeleteFunc(addresses, func(address string) bool { return address == "" }) {
+		request.Groups, request.Recipients = append(request.Groups, address), append(request.Recipients, event.ListMembers(contacts, event.ParseScope(address))...)
 	}
-	return slices.DeleteFunc(recipients, func(id mesh.NodeID) bool { return contacts.GetContact(id).IsRevoked })
-}
-
-// addressAssignee returns a request for the assignee and the owner of the command post self, and nobody else.
-func addressAssignee(contacts *roster.Roster, self mesh.NodeID, assigneeAddress string) message.Request {
-	request, err := contacts.AddressMessage(roster.Contact{}, []string{assigneeAddress, self.String()})
-	if err != nil { // the assignee is revoked
-		return message.Request{Content: message.Content{RecipientPhones: []message.Phone{{Handheld: self}}}, Recipients: []mesh.NodeID{self}}
-	}
-	request.Channel = ""
+	request.Recipients = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(request.Recipients))), func(id mesh.NodeID) bool { return !contacts.IsEnrolled(id) })
 	return request
 }
 
-// sendResponse completes response and sends it to listResponseRecipients. A text that they did not all get
-// is left out, and follows in an update for the assignee alone.
-func (l *Log) sendResponse(ctx context.Context, idempotencyKey string, records []*Incident, response client.Response) error {
-	contacts, self, first := l.handheld.GetRoster(), l.handheld.GetContact().ID, records[0]
-	var request message.Request
-	response.Subject = first.getSharedSubject()
-	switch {
-	case response.IsUpdate && !response.IsPositionOnly && first.hasPrivateText() && first.State == StateActive && (response.IsSubjectOnly || !first.needsSharedUpdate()):
-		request, response.Subject = addressAssignee(contacts, self, response.AssigneeAddress), first.getAssigneeSubject()
-	case len(records) == 1 && first.IsAllHands:
-		request.Channel, request.IncludesSender = message.AllHands, true
-	case first.Channel == message.AllHands && !response.IsUpdate && (response.Status == client.ResponseClosed || first.Status == client.ResponseClosed):
-		request.Channel, request.IncludesSender = message.AllHands, true // any recipient of the text may answer a catch-up with it
-	default:
-		request.Recipients = slices.Compact(slices.Sorted(slices.Values(append(listResponseRecipients(contacts, records, response.AssigneeAddress), self))))
+// sendResponse completes response and sends it. It quotes only texts that went to all hands. Any other follows in an
+// update for the assignee alone.
+func (l *Log) sendResponse(ctx context.Context, idempotencyKey string, records []*fold.Incident, response client.Response) error {
+	contacts, first := l.handheld.GetRoster(), records[0]
+	request := message.Request{Content: message.Content{Channel: message.AllHands}, IncludesSender: true}
+	endsSharedText := first.Channel == message.AllHands && (response.Status == client.ResponseClosed || first.Status == client.ResponseClosed)
+	if !endsSharedText && (first.Kind != fold.KindMayday || !first.IsAllHands) {
+		request = addressResponse(contacts, l.handheld.GetContact().ID, records, response.AssigneeAddress)
 	}
-	request.ContentType, request.IdempotencyKey = client.ContentTypeResponse, idempotencyKey
-	request.Urgent = first.Kind != KindSurvivor || first.Assignee != "" || response.Assignee != "" || response.Text != ""
-	request.Body, _ = json.Marshal(completeResponse(contacts, records, response)) // every number was decoded from JSON
-	_, err := l.handheld.SendMessage(ctx, request)
-	l.hasOutboxChanged.Store(true)
-	return err
-}
-
-// completeResponse adds the message IDs of records to response, and what an assignee needs apart from the subject.
-func completeResponse(contacts *roster.Roster, records []*Incident, response client.Response) client.Response {
-	first := records[0]
+	response.Subject = first.FormatSubject(first.GetSharedText())
+	options := replica.Options{PositionID: first.PositionID, IsBatch: len(records) > 1}
 	for _, record := range records {
 		response.MessageIDs = append(response.MessageIDs, record.MessageIDs...)
 	}
-	if len(records) > 1 {
-		response.Subject = FormatCount(len(records), "finding") + " from " + FormatName(first.Callsign, first.Handheld)
+	if options.IsBatch {
+		response.Subject = fold.FormatCount(len(records), "finding") + " from " + fold.FormatName(first.Callsign, first.Handheld)
 	}
 	if response.Assignee != "" {
-		response.Position, response.PositionSource, response.SenderPosition, response.EndState = first.Position, first.PositionSource, first.SenderPosition, first.getEndState()
-		response.IsMayday, response.TrackedAt, response.TeamDigest = first.Kind == KindMayday, first.TrackedAt, digestTeam(contacts, response.AssigneeAddress)
-		response.TrackedReportIDs = first.TrackedReportIDs
+		addDestination(&response, first)
+		if strings.HasPrefix(response.AssigneeAddress, client.AddressTeamPrefix) {
+			response.TeamChangeCount = max(contacts.CountTeamChanges(), first.TeamChangeCount)
+		}
+		if first.Text == first.GetSharedText() || response.EndState != "" {
+			assigned := *first
+			assigned.AssigneeAddress, assigned.AssignedPosition = response.AssigneeAddress, first.GetDestination()
+			options.NoticeDigest = digestNotice(contacts, &assigned)
+		}
 	}
-	if response.TeamDigest != "" {
-		response.TeamChangeCount = max(contacts.CountTeamChanges(), response.TeamChangeCount)
-	}
-	return response
+	request.ContentType, request.IdempotencyKey = client.ContentTypeResponse, idempotencyKey
+	request.Urgent = first.Kind != fold.KindSurvivor || first.Assignee != "" || response.Assignee != "" || response.Text != ""
+	request.Body, _ = json.Marshal(response) // every number was decoded from JSON
+	_, err := l.handheld.SendEvent(ctx, request, options)
+	return err
+}
+
+// addDestination adds what an assignee needs apart from the subject.
+func addDestination(response *client.Response, record *fold.Incident) {
+	response.Position, response.PositionSource, response.SenderPosition, response.EndState = record.Position, record.PositionSource, record.SenderPosition, record.GetEndState()
+	response.IsMayday, response.TrackedAt = record.Kind == fold.KindMayday, record.TrackedAt
 }
 
 // BatchClosure is the body of POST /v1/console/batch-closures.
 type BatchClosure struct {
-	Batch string `json:"batch"` // a Batch.ID
-	// Revision, if set, leaves the incidents open that have changed since that Batch.Revision.
+	Batch string `json:"batch"` // a fold.Batch.ID
+	// Revision, if set, leaves the incidents open that have changed since that fold.Batch.Revision.
 	Revision uint64 `json:"revision"`
 }
 
@@ -320,18 +284,30 @@ func (l *Log) CloseBatch(ctx context.Context, closure BatchClosure) (closedCount
 		return 0, err
 	}
 	list, err := l.ListIncidents(ctx, Query{Status: StatusOpen, Batch: closure.Batch})
-	records := slices.DeleteFunc(list.Incidents, func(record *Incident) bool {
-		return record.getBatchID() != closure.Batch || closure.Revision != 0 && record.Revision > closure.Revision
+	records := slices.DeleteFunc(list.Incidents, func(record *fold.Incident) bool {
+		return record.GetBatchID() != closure.Batch || closure.Revision != 0 && record.Revision > closure.Revision
 	})
 	// Each closure continues the chain of its own incident, so that it beats no other post's concurrent action.
-	slices.SortStableFunc(records, func(a, b *Incident) int { return cmp.Compare(a.getLastSequence(), b.getLastSequence()) })
+	slices.SortStableFunc(records, func(a, b *fold.Incident) int { return cmp.Compare(getLastSequence(a), getLastSequence(b)) })
 	for closedCount < len(records) && err == nil {
-		sequence, end := records[closedCount].getLastSequence(), closedCount
-		for messageCount := 0; end < len(records) && messageCount < maxClosedMessages && records[end].getLastSequence() == sequence; end++ {
+		sequence, end := getLastSequence(records[closedCount]), closedCount
+		for messageCount := 0; end < len(records) && messageCount < maxClosedMessages && getLastSequence(records[end]) == sequence; end++ {
 			messageCount += len(records[end].MessageIDs)
 		}
 		response := client.Response{Sequence: sequence + 1, Status: client.ResponseClosed}
 		closedCount, err = end, l.sendResponse(ctx, "", records[closedCount:end], response)
 	}
 	return closedCount, errors.Join(err, l.applyPending(ctx))
+}
+
+// CancelPhoneMayday cancels the open mayday of a phone of this handheld, which need not be paired any more.
+func (l *Log) CancelPhoneMayday(ctx context.Context, callsign string) error {
+	phone := l.handheld.GetRoster().GetPhone(l.handheld.GetContact().ID, callsign)
+	if len(l.listOpenMaydays(phone.Address())) == 0 {
+		return fmt.Errorf("open mayday of phone %q %w", callsign, service.ErrNotFound)
+	}
+	_, err := l.handheld.SendEvent(ctx, message.Request{IncludesSender: true, Content: message.Content{
+		Channel: message.AllHands, ContentType: client.ContentTypeMayday, Body: []byte(`{"cancel":true}`), Urgent: true, SenderPhone: callsign,
+	}}, replica.Options{})
+	return err
 }

@@ -1,263 +1,274 @@
 package incident
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"strconv"
 	"strings"
 
-	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/mission/event"
+	"github.com/vuhara/swarmnet/internal/mission/fold"
+	"github.com/vuhara/swarmnet/internal/mission/replica"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/store"
 )
 
-// The keys of the log. All are archived, and all values but pictures and pages are JSON.
+// The keys of the log. All are archived, and all can be derived from the events.
 const (
-	summaryKey     = "incident/summary"
-	recordPrefix   = "incident/record/"   // incident ID: the Incident
-	coveragePrefix = "incident/coverage/" // message ID: a storedCoverage
-	repeatPrefix   = "incident/repeat/"   // incident ID: a repeatState
-	pagePrefix     = "incident/page/"     // indexPage.number: see newPageWrite
-	picturePrefix  = "console/picture/"   // picture ID: a JPEG that came within its report
+	summaryKey          = "view/summary"
+	residentPrefix      = "view/incident/" // incident ID: a storedIncident whose entry is in memory
+	findingPrefix       = "view/finding/"  // incident ID: a storedIncident whose entry is on a page
+	rootPrefix          = "view/root/"     // the ID of a root that is not the first of its finding: the ID of that finding
+	cellPrefix          = "view/cell/"     // a square of the ground, or the digest of an image: the findings there; see cell.go
+	pagePrefix          = "view/page/"     // a page's number: its entries; see page.go
+	outlinePrefix       = "view/outline/"  // a page's number: its pageOutline
+	groundPrefix        = "view/ground/"   // event ID: a storedGround
+	teamDependentPrefix = "view/team/"     // event ID: empty; see fold.ListTeamDependents
 )
 
 const (
-	// recordFormat is the summary.Format of records that need no upgrade.
-	recordFormat = 4
-	// maxRecentCount is the number of changed or prefetched incidents that stay decoded in memory.
+	// maxRecentCount is the number of changed incidents that stay decoded in memory.
 	maxRecentCount = 2048
-	// A rescuer's log has at most maxIncidentCount incidents. Above minLogBytes it is also no larger than the free space.
-	maxIncidentCount, minLogBytes = 10_000, 1 << 20
-	// A command post's log stops growing at this many times the free space, so that the inbox can still take a mayday.
-	maxPostLogToFreeRatio = 7
+	// maxUnwrittenCount is the number of changed records from which the log writes without waiting for writeDelay.
+	maxUnwrittenCount = 4096
 )
 
-// summary is written with every change of the log, so a failed write or a crash repeats messages and skips none.
+// summary is written with every change of the log.
 type summary struct {
-	Cursor          uint64   `json:"cursor"`          // of the last inbox entry that was applied
-	OutboxSequence  uint64   `json:"outbox_sequence"` // of the last sent message that was applied
-	Revision        uint64   `json:"revision"`
-	CatchUpIDs      []string `json:"catch_up_ids,omitempty"`      // the unanswered requests: a message ID, a space and the body
-	CatchUpSequence uint64   `json:"catch_up_sequence,omitempty"` // of this command post's latest request to all hands
-	IsEndedAsked    bool     `json:"ended_asked,omitempty"`       // that request has endedRequestWord
-	// AskedIDs lists the handhelds outside that request's audience that have been asked since, and AskedRevokedIDs
-	// the revoked ones for whose incidents all hands have been asked.
-	AskedRevokedIDs []mesh.NodeID `json:"asked_revoked_ids,omitempty"`
-	AskedIDs        []mesh.NodeID `json:"asked_ids,omitempty"`
-	Format          int           `json:"format,omitempty"` // of the records; absent up to format 3
-	// MigratedSequence is the last own message that the inbox brings, as it did up to format 2.
-	MigratedSequence uint64 `json:"migrated_sequence,omitempty"`
-	HasLostMessages  bool   `json:"has_lost_messages,omitempty"`
-	// DueActionIDs holds the incident IDs for forwardActions, and DueRecords the work of forwardRecords.
-	DueActionIDs     []string    `json:"due_action_ids,omitempty"`
-	DueRecords       []dueRecord `json:"due_records,omitempty"`
-	DueCorrectionIDs []string    `json:"due_correction_ids,omitempty"` // the incident IDs for sendCorrections
-
-	DueTextIDs      []string      `json:"due_text_ids,omitempty"` // the incident IDs for sendWholeTexts
-	DueRecoveries   []dueRecovery `json:"due_recoveries,omitempty"`
-	lostRecordCount int
+	ChangeCount    uint64 `json:"change_count"`
+	FootprintCount int    `json:"footprint_count"`
 }
 
-// decodeRecord returns nil for a record that is absent or damaged, and an error if a retry may succeed.
-func decodeRecord[T any](record service.Record) (*T, error) {
+// storedIncident is the JSON form of an incident on disk.
+type storedIncident struct {
+	*fold.Incident
+	Detail fold.Detail `json:"detail"`
+}
+
+func encodeIncident(record *fold.Incident) []byte {
+	encoded, _ := json.Marshal(storedIncident{record, record.Detail}) // the fold admits only finite numbers and valid times
+	return encoded
+}
+
+// decodeIncident returns nil for a record that is absent or damaged.
+func decodeIncident(value []byte) *fold.Incident {
+	var stored storedIncident
+	if json.Unmarshal(value, &stored) != nil || stored.Incident == nil {
+		return nil
+	}
+	stored.Incident.Detail = stored.Detail
+	return stored.Incident
+}
+
+// checkReadable returns an error if a retry may succeed. An absent or a damaged record has none.
+func checkReadable(record service.Record) error {
 	if record.Err != nil && !errors.Is(record.Err, store.ErrNotFound) && !errors.Is(record.Err, store.ErrCorrupt) {
-		return nil, fmt.Errorf("read %s: %w", record.Key, record.Err)
-	}
-	value := new(T)
-	if record.Err != nil || json.Unmarshal(record.Value, value) != nil {
-		return nil, nil
-	}
-	return value, nil
-}
-
-// appendJSONWrite counts a value that cannot be encoded as lost, and leaves its earlier state on disk.
-func (l *Log) appendJSONWrite(operations []store.Operation, key string, value any) []store.Operation {
-	encoded, err := json.Marshal(value)
-	if err != nil {
-		l.recordLoss(key)
-		return operations
-	}
-	return append(operations, store.Operation{Key: key, Value: encoded, Archive: true})
-}
-
-// appendChanges appends a write of each value of changes, whose keys lack prefix, or a deletion if the value is nil.
-func appendChanges[T any](l *Log, operations []store.Operation, prefix string, changes map[string]*T) []store.Operation {
-	for id, value := range changes {
-		if value == nil {
-			operations = append(operations, store.Operation{Key: prefix + id, Delete: true, Archive: true})
-		} else {
-			operations = l.appendJSONWrite(operations, prefix+id, value)
-		}
-	}
-	return operations
-}
-
-// loadDecoded calls visit with each intact record under prefix, and counts the others as lost.
-func loadDecoded[T any](ctx context.Context, l *Log, prefix string, visit func(keySuffix string, value *T)) error {
-	return l.handheld.VisitRecords(ctx, prefix, func(record service.Record) error {
-		value, err := decodeRecord[T](record)
-		if value != nil {
-			visit(strings.TrimPrefix(record.Key, prefix), value)
-		} else if err == nil {
-			l.recordLoss(record.Key)
-		}
-		return err
-	})
-}
-
-func (l *Log) recordLoss(key string) {
-	l.logger.Error("incident log record is damaged", "key", key)
-	l.updateSummary(func(s *summary) { s.lostRecordCount++ })
-}
-
-func (l *Log) loadRecords(ctx context.Context) error {
-	err := loadDecoded(ctx, l, summaryKey, func(_ string, loaded *summary) { l.updateSummary(func(s *summary) { *s = *loaded }) })
-	if err != nil {
-		return err
-	}
-	t := l.beginTransaction(ctx)
-	err = errors.Join(
-		loadDecoded(ctx, l, recordPrefix, func(_ string, record *Incident) {
-			if l.index.evicted.findByKey(record.ID) != nil { // an earlier attempt has loaded it
-				return
-			}
-			if isChanged := l.summary.Format < recordFormat && t.upgradeThirdFormat(record); t.err == nil { // otherwise the retry upgrades it
-				t.indexIncident(record, isChanged)
-				l.evictEntries(ctx)
-			}
-		}),
-		loadDecoded(ctx, l, coveragePrefix, func(messageID string, coverage *storedCoverage) {
-			id, _ := message.ParseID(messageID) // addCoverage formatted it
-			t.addFootprints(id, coverage.Scans)
-		}),
-		loadDecoded(ctx, l, repeatPrefix, func(_ string, state *repeatState) { l.repeats[state.IncidentID] = state }))
-	if err != nil || t.err != nil {
-		return cmp.Or(err, t.err)
-	}
-	l.updateSummary(func(s *summary) { s.Format = recordFormat })
-	return t.migrateRecords()
-}
-
-// readIncidents returns nil in place of an incident that is absent or damaged.
-func (l *Log) readIncidents(ctx context.Context, ids []string) ([]*Incident, error) {
-	records := make([]*Incident, len(ids))
-	var keys []string
-	var indexes []int
-	l.mutex.RLock()
-	for index, id := range ids {
-		records[index] = cmp.Or(l.unwritten[id], l.recent.Get(id))
-		if _, isIndexed := l.index.slots[id]; records[index] == nil && (isIndexed || l.index.evicted.findByKey(id) != nil) {
-			keys, indexes = append(keys, recordPrefix+id), append(indexes, index)
-		}
-	}
-	l.mutex.RUnlock()
-	if len(keys) == 0 {
-		return records, nil
-	}
-	stored, err := l.handheld.ReadRecords(ctx, keys)
-	for index := 0; err == nil && index < len(stored); index++ {
-		records[indexes[index]], err = decodeRecord[Incident](stored[index])
-	}
-	return records, err
-}
-
-// ReadPicture returns the JPEG that a Person.Picture names.
-func (l *Log) ReadPicture(ctx context.Context, id string) ([]byte, error) {
-	stored, err := l.handheld.ReadRecords(ctx, []string{picturePrefix + id})
-	if err != nil {
-		return nil, err
-	}
-	if errors.Is(stored[0].Err, store.ErrNotFound) {
-		return nil, fmt.Errorf("picture %q %w", id, service.ErrNotFound)
-	}
-	return stored[0].Value, stored[0].Err
-}
-
-func (l *Log) hasChanges() bool {
-	return len(l.unwritten)+len(l.unwrittenRepeats)+len(l.otherWrites) > 0 || l.unwrittenCount >= inboxPageLength
-}
-
-// writeChanges makes the changes durable, and only then lets the inbox delete their messages. After a failure
-// they stay in memory, so a full disk hides no mayday.
-func (l *Log) writeChanges(ctx context.Context) {
-	l.writeErr = nil
-	if l.hasChanges() {
-		l.writeErr = l.enforceLimits(ctx)
-	}
-	if l.hasChanges() && l.writeErr == nil {
-		operations := l.appendJSONWrite(slices.Clone(l.otherWrites), summaryKey, l.summary)
-		operations = appendChanges(l, operations, repeatPrefix, l.unwrittenRepeats)
-		operations = appendChanges(l, operations, recordPrefix, l.unwritten)
-		l.writeErr = l.handheld.WriteRecords(ctx, operations)
-	}
-	if l.writeErr == nil {
-		l.mutex.Lock()
-		l.unwritten, l.otherWrites, l.unwrittenCount = map[string]*Incident{}, nil, 0
-		l.mutex.Unlock()
-		clear(l.unwrittenRepeats)
-	}
-	if l.writeErr == nil && l.acknowledged != l.summary.Cursor && l.handheld.AcknowledgeLog(ctx, l.summary.Cursor) == nil {
-		l.acknowledged = l.summary.Cursor
-	}
-	if l.writeErr == nil {
-		l.evictEntries(ctx)
-	}
-}
-
-// enforceLimits makes a rescuer's log smaller. A command post deletes nothing, and gets store.ErrFull instead.
-func (l *Log) enforceLimits(ctx context.Context) error {
-	freeBytes, err := l.handheld.GetUnusedBytes(ctx)
-	switch isPost, limitBytes := l.handheld.GetContact().IsCommandPost, max(minLogBytes, freeBytes); {
-	case err != nil:
-		return err
-	case isPost && l.index.sizeBytes > maxPostLogToFreeRatio*freeBytes:
-		return store.ErrFull
-	case !isPost && (len(l.index.entries) > maxIncidentCount || l.index.sizeBytes > limitBytes):
-		return l.pruneIncidents(ctx, maxIncidentCount*9/10, limitBytes*9/10)
+		return fmt.Errorf("read %s: %w", record.Key, record.Err)
 	}
 	return nil
 }
 
-// pruneIncidents deletes incidents until the log is within both targets: the oldest without an answer first, open
-// likely findings last, and never an open mayday, marker, assignment or confirmed finding, or a person's cancellations.
-func (l *Log) pruneIncidents(ctx context.Context, targetCount int, targetBytes int64) error {
-	candidates := l.filterEntries(func(e *entry) bool {
-		isNeeded := e.isOpen() && (e.kind == KindMayday || e.kind == KindMarker || len(e.assignees) > 0 || e.assigneeAddress != "" || e.verdict != "")
-		return !isNeeded && !e.hasCancellations()
-	})
-	getPriority := func(e *entry) int {
-		if e.kind == KindSurvivor && e.order >= AlarmProbability {
-			return 2
-		}
-		return min(len(e.answered), 1)
-	}
-	slices.SortFunc(candidates, func(a, b *entry) int {
-		return cmp.Or(getPriority(a)-getPriority(b), cmp.Compare(a.revision, b.revision))
-	})
-	var deletions []store.Operation
-	for _, pruned := range candidates {
-		if len(l.index.entries) > targetCount || l.index.sizeBytes > targetBytes {
-			l.deleteIncident(pruned.id)
-			deletions = append(deletions, store.Operation{Key: recordPrefix + pruned.id, Delete: true, Archive: true})
-		}
-	}
-	if len(deletions) == 0 {
-		return nil
-	}
-	return l.handheld.WriteRecords(ctx, deletions) // apart from the other changes, so that a full store accepts it
+// put needs the mutex.
+func (l *Log) put(key string, value []byte) {
+	l.unwritten[key] = store.Operation{Key: key, Value: value, Archive: true}
 }
 
-func (l *Log) deleteIncident(id string) {
+// delete needs the mutex.
+func (l *Log) delete(key string) {
+	l.unwritten[key] = store.Operation{Key: key, Delete: true, Archive: true}
+}
+
+// readValues returns nil in place of a record that is absent or damaged. It includes the unwritten changes.
+func (l *Log) readValues(ctx context.Context, keys []string) ([][]byte, error) {
+	values := make([][]byte, len(keys))
+	var storedKeys []string
+	var indexes []int
+	l.mutex.RLock()
+	for index, key := range keys {
+		if operation, isUnwritten := l.unwritten[key]; isUnwritten {
+			values[index] = operation.Value
+		} else {
+			storedKeys, indexes = append(storedKeys, key), append(indexes, index)
+		}
+	}
+	l.mutex.RUnlock()
+	if len(storedKeys) == 0 {
+		return values, nil
+	}
+	stored, err := l.handheld.ReadRecords(ctx, storedKeys)
+	for index := 0; err == nil && index < len(stored); index++ {
+		if err = checkReadable(stored[index]); stored[index].Err == nil {
+			values[indexes[index]] = stored[index].Value
+		}
+	}
+	return values, err
+}
+
+// readIncidents returns nil in place of an incident that is absent or damaged.
+func (l *Log) readIncidents(ctx context.Context, ids []string) ([]*fold.Incident, error) {
+	records := make([]*fold.Incident, len(ids))
+	var keys []string
+	var indexes []int
+	l.mutex.RLock()
+	for index, id := range ids {
+		if records[index] = l.recent.Get(id); records[index] == nil {
+			keys, indexes = append(keys, l.index.getRecordKey(id)), append(indexes, index)
+		}
+	}
+	l.mutex.RUnlock()
+	values, err := l.readValues(ctx, keys)
+	for index, value := range values {
+		records[indexes[index]] = decodeIncident(value)
+	}
+	return records, err
+}
+
+// resolveIDs returns, for each of keys, the ID of the incident that has it as a root, or else the key itself.
+func (l *Log) resolveIDs(ctx context.Context, keys []string) ([]string, error) {
+	ids := slices.Clone(keys)
+	var rootKeys []string
+	var indexes []int
+	l.mutex.RLock()
+	for index, key := range keys {
+		if found := l.index.findEntry(key); found != nil {
+			ids[index] = found.id
+		} else if !l.recent.Has(key) {
+			rootKeys, indexes = append(rootKeys, rootPrefix+key), append(indexes, index)
+		}
+	}
+	l.mutex.RUnlock()
+	values, err := l.readValues(ctx, rootKeys)
+	for index, value := range values {
+		if value != nil {
+			ids[indexes[index]] = string(value)
+		}
+	}
+	return ids, err
+}
+
+// loadRecords reads the entries that stay in memory, and the outlines of the pages. Its time does not grow with the findings on those.
+func (l *Log) loadRecords(ctx context.Context) error {
+	values, err := l.readValues(ctx, []string{summaryKey})
+	if err != nil {
+		return err
+	}
+	var loaded summary
+	hasSummary := json.Unmarshal(values[0], &loaded) == nil
+	l.refreshViewpoint()
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.index.deleteEntry(id)
-	l.recent.Delete(id)
-	l.unwritten[id] = nil
-	delete(l.trackedIDs, id)
-	delete(l.isPhoneReported, id)
-	delete(l.dueBriefingIDs, id)
+	l.index.changeCount, l.ground.footprintCount = max(l.index.changeCount, loaded.ChangeCount), loaded.FootprintCount
+	l.mutex.Unlock()
+	var damagedIDs []string
+	err = l.handheld.VisitRecords(ctx, residentPrefix, func(stored service.Record) error {
+		if record := decodeIncident(stored.Value); record != nil {
+			l.mutex.Lock()
+			l.index.changeCount = max(l.index.changeCount, record.Revision)
+			l.index.setEntry(newEntry(record, l.viewpoint), record.Revision)
+			l.mutex.Unlock()
+			l.watchIncident(record, false)
+		} else {
+			damagedIDs = append(damagedIDs, strings.TrimPrefix(stored.Key, residentPrefix))
+		}
+		return checkReadable(stored)
+	})
+	if err == nil {
+		err = l.loadOutlines(ctx)
+	}
+	for index := 0; err == nil && index < len(damagedIDs); index++ {
+		err = l.refoldIncident(ctx, damagedIDs[index])
+	}
+	if err == nil && !hasSummary {
+		err = l.importRecords(ctx)
+	}
+	if err == nil { // a query must not see the state before the last run's last events
+		err = l.foldChanges(ctx)
+	}
+	return err
+}
+
+// readStoredChanges queues the changes that a restart or an overflow has left only on disk, once the queue is empty.
+func (l *Log) readStoredChanges(ctx context.Context) error {
+	q := &l.changes
+	q.mutex.Lock()
+	isDue := q.hasStoredChanges && (len(q.bulk) == 0 || !q.hasReadStore)
+	q.hasStoredChanges = q.hasStoredChanges && !isDue
+	q.mutex.Unlock()
+	if !isDue {
+		return nil
+	}
+	if q.hasReadStore {
+		l.writeChanges(ctx) // the replica writes the changes that overflowed, and this log deletes those that it has folded
+	}
+	var urgent, bulk []replica.Change
+	errLimit := errors.New("the queue is full")
+	err := l.handheld.VisitRecords(ctx, replica.ChangePrefix, func(stored service.Record) error {
+		if change := replica.ParseChange(stored.Key); l.unwritten[stored.Key].Delete || errors.Is(stored.Err, store.ErrUnreadable) {
+			return checkReadable(stored)
+		} else if !change.IsBulk {
+			urgent = append(urgent, change)
+		} else if bulk = append(bulk, change); len(bulk) == maxQueuedCount {
+			return errLimit
+		}
+		return nil
+	})
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.hasStoredChanges = q.hasStoredChanges || err != nil || l.writeErr != nil
+	if err != nil && !errors.Is(err, errLimit) {
+		return err
+	}
+	q.urgent, q.bulk, q.hasReadStore = append(urgent, q.urgent...), append(bulk, q.bulk...), true
+	return nil
+}
+
+// writeChanges makes the changes durable, after the events that have caused them. After a failure they stay in
+// memory, so a full disk hides no mayday.
+func (l *Log) writeChanges(ctx context.Context) {
+	if l.writeErr = l.handheld.FlushEvents(ctx); l.writeErr != nil || len(l.unwritten) == 0 {
+		return
+	}
+	encoded, _ := json.Marshal(summary{l.index.changeCount, l.ground.footprintCount}) // integers always encode
+	operations := append(slices.Collect(maps.Values(l.unwritten)), store.Operation{Key: summaryKey, Value: encoded, Archive: true})
+	if l.writeErr = l.handheld.WriteRecords(ctx, operations); l.writeErr == nil {
+		l.mutex.Lock()
+		l.unwritten = map[string]store.Operation{}
+		l.mutex.Unlock()
+	}
+}
+
+// ReadPicture returns the JPEG that a fold.Person.Picture names, or the picture of an urgent photo, if reader may see its incident.
+func (l *Log) ReadPicture(ctx context.Context, reader, id string) ([]byte, error) {
+	rootID, index := id, 0
+	if _, err := message.ParseID(id); err != nil {
+		separator := strings.LastIndex(id, "-")
+		rootID = id[:max(0, separator)]
+		index, _ = strconv.Atoi(id[separator+1:]) // an invalid ID names no incident
+	}
+	if _, err := l.GetIncident(ctx, reader, rootID); err != nil {
+		return nil, err
+	}
+	root, err := l.readRoot(ctx, rootID)
+	if err != nil {
+		return nil, err
+	}
+	if pictures := fold.ListPictures(root); index < len(pictures) && len(pictures[index]) > 0 {
+		return pictures[index], nil
+	}
+	return nil, fmt.Errorf("picture %q %w", id, service.ErrNotFound)
+}
+
+func (l *Log) readRoot(ctx context.Context, id string) (*event.Record, error) {
+	records, err := l.handheld.ReadEvents(ctx, event.ParseIDs(id))
+	if err == nil && (len(records) == 0 || records[0].ID.String() != id) {
+		err = fmt.Errorf("event %q %w", id, service.ErrNotFound)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return records[0], nil
 }

@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
@@ -35,4 +36,10 @@ func (r *Roster) IsMissedByPosts(sent message.Status) bool {
 		return slices.Contains(r.commandPosts, id) && !slices.Contains(sent.Revoked, id) && !slices.Contains(sent.Abandoned, id)
 	}
 	return !slices.ContainsFunc(sent.Recipients, isEnrolledPost) && len(r.ListReachedPosts(sent)) == 0 && r.HasHadPost()
+}
+
+// IsEnrolled reports whether a message can be addressed to id: it is a known handheld or camera, and is not revoked.
+func (r *Roster) IsEnrolled(id mesh.NodeID) bool {
+	contact := cmp.Or(r.byID[id], r.cameras[id])
+	return contact.ID != 0 && !contact.IsRevoked
 }

@@ -154,15 +154,15 @@ func TestEventStreamResumesAndReportsGaps(t *testing.T) {
 }
 
 func TestHistoryPagesBackwardsAndFilters(t *testing.T) {
-	const sentCount, retainedCount, maydayIndex = 700, 600, 150
+	const sentCount, retainedCount, markerIndex = 700, 600, 150
 	f := newFixture(t, inprocess.Options{Adapt: markDeliveriesRead, Tuning: assembly.Tuning{Message: message.Tuning{InboxRetentionMessages: retainedCount}}})
 	ctx, recipient := inprocess.NewContext(t), f.Connect(inprocess.Alpha2)
 	require.Empty(t, decodeResponse[client.DeliveryList](t, f.sendRequest("GET", "/v1/handhelds/h1/inbox/history", ""), http.StatusOK).Deliveries)
 	var last <-chan service.SendResult
 	for index := range sentCount {
 		content := message.Content{Body: fmt.Append(nil, index)}
-		if index == maydayIndex {
-			content = message.Content{ContentType: client.ContentTypeMayday, Body: []byte("{}")}
+		if index == markerIndex {
+			content = message.Content{ContentType: client.ContentTypeMarker, Body: []byte("{}")}
 		}
 		last = f.GetHandheld(inprocess.Alpha1).Outbox.PostMessage(message.Request{Content: content, Recipients: []mesh.NodeID{mesh.HandheldID(1)}})
 	}
@@ -183,7 +183,7 @@ func TestHistoryPagesBackwardsAndFilters(t *testing.T) {
 	}
 	require.Equal(t, expected, listed)
 	for query, selected := range map[string][]client.Delivery{
-		"content_type=Application/vnd.swarmnet.mayday": {expected[sentCount-1-maydayIndex]},
+		"content_type=Application/vnd.swarmnet.marker": {expected[sentCount-1-markerIndex]},
 		"content_type=text/&limit=2":                   expected[:2],
 		"before=1":                                     {},
 	} {

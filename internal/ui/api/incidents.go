@@ -84,7 +84,7 @@ func cancelPhoneMayday(e *exchange, log *incident.Log) error {
 }
 
 func getIncidentPicture(e *exchange, log *incident.Log) error {
-	picture, err := log.ReadPicture(e.request.Context(), e.parseString("id"))
+	picture, err := log.ReadPicture(e.request.Context(), e.user.Phone, e.parseString("id"))
 	err = cmp.Or(e.checkParameters(), err)
 	if err == nil {
 		httpserver.WriteBody(e.writer, http.StatusOK, "image/jpeg", picture)

@@ -1151,11 +1151,11 @@ components:
       properties:
         id: {type: string}
         kind: {type: string, enum: [mayday, survivor, marker, message]}
-        state: {type: string, enum: [active, cancelled, withdrawn, replaced], description: "What its senders did. A deleted marker is cancelled. Only migrated maydays are replaced; a repeated mayday now updates its incident."}
+        state: {type: string, enum: [active, cancelled, withdrawn], description: "What its senders did. A deleted marker is cancelled."}
         status: {type: string, enum: [new, acknowledged, assigned, closed], description: What the command post did. A repeated mayday or a further person makes it new again.}
         assignee: {type: string}
         assignee_address: {type: string}
-        briefing: {type: object, description: "What a command post last told the assignee: subject, position, position_source, sender_position, tracked_at, tracked_report_ids, end_state, message_id, message_ids and first_assigned_id."}
+        briefing: {type: object, description: "The incident as its assignee needs it: subject, position, position_source, sender_position, tracked_at, end_state, message_ids, and message_id, which changes when the destination moves."}
         verdict: {type: string, enum: [person, not_person]}
         probability: {type: number, description: "Of the most probable person, over all independent sightings."}
         batch: {$ref: "#/components/schemas/ConsoleBatch"}
@@ -1166,22 +1166,11 @@ components:
         handheld: {type: string, description: The callsign of a sending phone's handheld.}
         readers: {type: array, items: {type: string}, description: "The phones of this handheld that may see it, with an empty text for the owner. Absent for all."}
         private: {type: boolean, description: It was not addressed to the command posts as a group.}
-        addressees: {type: array, items: {type: object}, description: "The persons of command posts who have a private incident: handheld and phone."}
-        maydays: {type: array, items: {type: object}, description: "The maydays in the order of sending: id, text, position, position_source, sender_start, last_report_id, after, all_hands, origin, sent_at, received_at and repeated_at."}
-        end_states: {type: object, additionalProperties: {type: string}, description: "The end_state that a command post has announced, by message ID."}
+        maydays: {type: array, items: {type: object}, description: "The maydays in the order of sending: id, text, position, position_source, sender_start, after, all_hands, origin, sent_at, received_at and repeated_at."}
         channel: {type: string, description: That of an urgent message.}
-        imported: {type: boolean, description: The urgent message came with a catch-up.}
-        deletion_private: {type: boolean, description: The marker's deletion was not addressed to the command posts as a group.}
-        deletion_addressees: {type: array, items: {type: object}, description: The addressees of a private deletion.}
-        deletion_directed: {type: boolean, description: The marker's deletion did not go to all hands.}
-        copies: {type: array, items: {type: object}, description: "The copies of an urgent message that this handheld has resent to rescuers: message_id and recipient."}
-        edits: {type: array, items: {type: object}, description: "The edits of a marker that the handheld stores for a catch-up. No response has them."}
-        deleted_by: {type: string, description: The handheld that deleted a marker.}
         origin: {type: string, description: Identifies the TAK device of this handheld that last changed a marker.}
         address: {type: string, description: The sender's address.}
         tracked_at: {type: string, format: date-time, description: The time of the sender's position report that last changed the incident.}
-        tracked_report_ids: {type: array, items: {type: string}, description: "The latest position report of each run of the sender that the positions reflect, oldest first."}
-        later_mayday: {type: object, description: "On a command post, a later mayday of the sender to other recipients, without its text. It gives the incident its position."}
         position_at: {type: string, format: date-time}
         ended_at: {type: string, format: date-time, description: When the cancellation or the withdrawal arrived.}
         repeated_at: {type: string, format: date-time, description: "When the latest repeat of a mayday was sent, by the sender's clock."}
@@ -1205,7 +1194,7 @@ components:
         has_thumbnail: {type: boolean}
         sent_at: {type: string, format: date-time}
         received_at: {type: string, format: date-time}
-        cursor: {type: integer, format: int64, description: Of the inbox entry that last changed the incident.}
+        cursor: {type: integer, format: int64, description: "Rises when an event changes the incident, and is at least the cursor of the inbox at that time."}
     ConsoleIncidentList:
       type: object
       required: [incidents]
@@ -1258,15 +1247,11 @@ components:
       properties:
         message_id: {type: string}
         callsign: {type: string, description: Of the command post.}
-        briefing: {type: object, description: "What the assignee was last told, unless a later action has replaced this one."}
         message_ids: {type: array, items: {type: string}, description: The incident's messages that the command post had.}
         sequence: {type: integer, description: Exceeds that of every action that the command post had.}
         status: {type: string}
         verdict: {type: string}
         request_digest: {type: string}
-        reassigned: {type: boolean, description: "The assignment has passed to the replacement of a revoked assignee, or to other members of the team."}
-        team_digest: {type: string, description: Identifies the members of the assigned team that the command post knew.}
-        team_change_count: {type: integer, description: The number of the mission's team changes that the command post knew when it assigned a team.}
         assignee: {type: string}
         assignee_address: {type: string}
         text: {type: string}
@@ -1276,7 +1261,7 @@ components:
       required: [incident, status]
       properties:
         incident: {type: string}
-        status: {type: string, enum: [acknowledged, assigned, closed]}
+        status: {type: string, enum: [new, acknowledged, assigned, closed], description: "new undoes the earlier actions."}
         assignee: {type: string, description: "A callsign, an address or a team. It replaces the incident's assignee, also when empty. If it is absent, the assignee stays."}
         verdict: {type: string, enum: [person, not_person, ""], description: "For survivors. not_person needs the status closed. If it is absent, the verdict stays."}
         latest_action_id: {type: string, description: "The message_id of the incident's last action, or empty for none. After another action the request fails with 409 incident_changed."}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -41,19 +40,6 @@ func TestHandheldReplacesTheFieldsThatOrderMessages(t *testing.T) {
 	require.JSONEq(t, largest, string(send("", client.ContentTypeMarker, largest).Data))
 }
 
-func TestEachMaydayNamesTheLatestPositionReport(t *testing.T) {
-	f := newFixture(t, inprocess.Options{})
-	sender := f.Connect(inprocess.Alpha1)
-	require.NoError(t, sender.SetPosition(t.Context(), client.Position{Latitude: -2, Longitude: 29}))
-	for range 2 {
-		sent, err := f.sendMayday("", `{"position":{"latitude":-2,"longitude":29},"last_report_id":"forged"}`, nil)
-		require.NoError(t, err)
-		reportID := sent.Decode().(*client.Mayday).LastReportID
-		_, _, isValid := mesh.ParseItemID(service.ReportIDPrefix, reportID)
-		require.True(t, isValid, "last_report_id is %q", reportID)
-	}
-}
-
 func TestRepeatOfAMaydayIsNotEncodedAgain(t *testing.T) {
 	original := message.Status{ID: message.ID{Sender: mesh.Peer{ID: mesh.HandheldID(1)}, Sequence: 1}}
 	original.ContentType, original.Body = client.ContentTypeMayday, []byte(`{"text":"`+strings.Repeat("<", 12_000)+`"}`)
@@ -82,28 +68,4 @@ func TestResendGivesEachReplacementOneCopy(t *testing.T) {
 			require.LessOrEqual(t, len(resent.Recipients), 1)
 		}
 	}
-}
-
-func TestResendReturnsTheAutomaticCopyOfAMayday(t *testing.T) {
-	f := newFixture(t, inprocess.Options{})
-	ctx, sender, handheld := inprocess.NewContext(t), f.Connect(inprocess.Alpha1), f.GetHandheld(inprocess.Alpha1)
-	f.SetCoverage(inprocess.Alpha2, false)
-	content, err := client.NewContent(client.Mayday{Text: "trapped"})
-	require.NoError(t, err)
-	mayday, err := sender.SendMessage(ctx, client.MessageRequest{To: []string{client.AddressOwnTeam}, Content: content})
-	require.NoError(t, err)
-	sent, _, err := handheld.Outbox.ListAllMessages(ctx, "", 1)
-	require.NoError(t, err)
-	replacement := mesh.HandheldID(4)
-	f.Revoke(inprocess.Alpha2)
-	f.Enroll(identity.Device{ID: replacement, Callsign: inprocess.Alpha2, Team: "Alpha"})
-	for len(handheld.GetRoster().ListReplacements(sent[0].Recipients)) == 0 {
-		require.NoError(t, ctx.Err())
-		time.Sleep(10 * time.Millisecond)
-	}
-	automatic, err := handheld.Outbox.SendMessage(ctx, service.NewAutomaticCopyRequests(handheld.GetRoster(), sent[0], []mesh.NodeID{replacement})[0])
-	require.NoError(t, err)
-	resent, err := sender.ResendMessage(ctx, mayday.ID)
-	require.NoError(t, err)
-	require.Equal(t, automatic.ID.String(), resent.ID)
 }

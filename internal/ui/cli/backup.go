@@ -17,7 +17,7 @@ import (
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/input"
 	"github.com/vuhara/swarmnet/internal/identity"
-	"github.com/vuhara/swarmnet/internal/mission/incident"
+	"github.com/vuhara/swarmnet/internal/mission/fold"
 	"github.com/vuhara/swarmnet/internal/store/backup"
 )
 
@@ -129,12 +129,12 @@ func NewProgressPrinter(command *cobra.Command, verb string) func(doneBytes, tot
 
 // DescribeBackup returns a phrase such as "12 records and 2 files of 0123456789abcdef-h0".
 func DescribeBackup(summary backup.Summary, storeNames []string) string {
-	return fmt.Sprintf("%s and %s of %s", incident.FormatCount(summary.RecordCount, "record"), incident.FormatCount(summary.FileCount, "file"), escapeText(strings.Join(storeNames, " and ")))
+	return fmt.Sprintf("%s and %s of %s", fold.FormatCount(summary.RecordCount, "record"), fold.FormatCount(summary.FileCount, "file"), escapeText(strings.Join(storeNames, " and ")))
 }
 
 // WarnOfLostRecords prints a warning if summary has any.
 func WarnOfLostRecords(command *cobra.Command, summary backup.Summary) {
 	if summary.LostRecordCount > 0 {
-		command.PrintErrf("warning: the node's disk had lost the values of %s.\n", incident.FormatCount(summary.LostRecordCount, "record"))
+		command.PrintErrf("warning: the node's disk had lost the values of %s.\n", fold.FormatCount(summary.LostRecordCount, "record"))
 	}
 }

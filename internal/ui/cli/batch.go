@@ -6,7 +6,7 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
-	"github.com/vuhara/swarmnet/internal/mission/incident"
+	"github.com/vuhara/swarmnet/internal/mission/fold"
 	"github.com/vuhara/swarmnet/internal/scan/batch"
 )
 
@@ -54,7 +54,7 @@ func (s *batchSummary) addJob(result batch.Result) {
 
 func (s *batchSummary) String() string {
 	text := fmt.Sprintf("%s: %d succeeded (%d with detections), %d refused, %d failed",
-		incident.FormatCount(s.fileCount, "file"), s.succeededCount, s.positiveCount, s.refusedCount, s.failedCount)
+		fold.FormatCount(s.fileCount, "file"), s.succeededCount, s.positiveCount, s.refusedCount, s.failedCount)
 	if s.unscannedCount > 0 {
 		text += fmt.Sprintf(", %d NOT SEARCHED because the detector cannot work on all or a part of them", s.unscannedCount)
 	}
@@ -75,9 +75,9 @@ func (s *batchSummary) getError() error {
 	case s.firstErr != nil:
 		return s.firstErr
 	case s.failedCount > 0:
-		return fmt.Errorf("%s %w", incident.FormatCount(s.failedCount, "job"), errFailed)
+		return fmt.Errorf("%s %w", fold.FormatCount(s.failedCount, "job"), errFailed)
 	case s.refusedCount > 0:
-		return fmt.Errorf("%s %w", incident.FormatCount(s.refusedCount, "job"), errRefused)
+		return fmt.Errorf("%s %w", fold.FormatCount(s.refusedCount, "job"), errRefused)
 	}
 	return nil
 }

@@ -10,7 +10,7 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
-	"github.com/vuhara/swarmnet/internal/mission/incident"
+	"github.com/vuhara/swarmnet/internal/mission/fold"
 )
 
 const timeLayout = "Jan _2 15:04:05"
@@ -191,7 +191,7 @@ func formatContent(delivery client.Delivery) string {
 		return fmt.Sprintf("Marker %q at %s. %s", decoded.Name, formatPosition(decoded.Position), decoded.Remarks)
 	}
 	if len(content.Bytes) > 0 {
-		return fmt.Sprintf("[%s of %s]", incident.FormatCount(len(content.Bytes), "byte"), content.ContentType)
+		return fmt.Sprintf("[%s of %s]", fold.FormatCount(len(content.Bytes), "byte"), content.ContentType)
 	}
 	return content.Text + string(content.Data)
 }
@@ -204,7 +204,7 @@ func formatReport(report *client.SurvivorReport) string {
 	if report.IsWithdrawn {
 		return "Survivor report WITHDRAWN: " + source
 	}
-	lines := []string{fmt.Sprintf("Survivor report: %s, best confidence %.0f%%, in %s", incident.FormatCount(report.DetectionCount, "possible survivor"), 100*report.Confidence, source)}
+	lines := []string{fmt.Sprintf("Survivor report: %s, best confidence %.0f%%, in %s", fold.FormatCount(report.DetectionCount, "possible survivor"), 100*report.Confidence, source)}
 	for _, person := range report.People {
 		if person.Position != nil {
 			lines = append(lines, fmt.Sprintf("%3.0f%% at %s", 100*person.Confidence, formatPosition(person.Position)))

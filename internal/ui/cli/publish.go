@@ -11,7 +11,7 @@ import (
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/identity"
-	"github.com/vuhara/swarmnet/internal/mission/incident"
+	"github.com/vuhara/swarmnet/internal/mission/fold"
 )
 
 type publishOptions struct {
@@ -90,6 +90,6 @@ func (o *publishOptions) publishBulletins(command *cobra.Command, handheld *clie
 		command.PrintErrf("warning: %s has no link to a drone; the bulletins spread once it has one.\n", status.ID)
 	}
 	return printResult(&o.commonOptions, command.OutOrStdout(), result, func(result client.Publication) string {
-		return fmt.Sprintf("%s has stored %s (%d new) and passes them to the swarm.\n", status.ID, incident.FormatCount(len(bulletins), "bulletin"), result.NewCount)
+		return fmt.Sprintf("%s has stored %s (%d new) and passes them to the swarm.\n", status.ID, fold.FormatCount(len(bulletins), "bulletin"), result.NewCount)
 	})
 }

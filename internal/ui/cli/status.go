@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/vuhara/swarmnet/client"
-	"github.com/vuhara/swarmnet/internal/mission/incident"
+	"github.com/vuhara/swarmnet/internal/mission/fold"
 	"github.com/vuhara/swarmnet/internal/scan/batch"
 )
 
@@ -119,7 +119,7 @@ func formatJobDetails(job client.Job) string {
 		}
 	}
 	if job.FencedResults > 0 {
-		lines = append(lines, incident.FormatCount(job.FencedResults, "stale result")+" fenced")
+		lines = append(lines, fold.FormatCount(job.FencedResults, "stale result")+" fenced")
 	}
 	if job.ReportMessageID != "" {
 		lines = append(lines, "Survivor report "+job.ReportMessageID)
@@ -153,7 +153,7 @@ func (o *statusOptions) printOverview(command *cobra.Command) error {
 func formatOverview(current overview) string {
 	lines := []string{
 		"Drones in range: " + cmp.Or(strings.Join(current.Drones, ", "), "NONE"),
-		incident.FormatCount(current.OpenJobCount, "open job") + ", " + incident.FormatCount(current.OpenMessageCount, "undelivered message"),
+		fold.FormatCount(current.OpenJobCount, "open job") + ", " + fold.FormatCount(current.OpenMessageCount, "undelivered message"),
 	}
 	if current.IsRevoked {
 		lines[0] = "REVOKED: " + revokedAdvice

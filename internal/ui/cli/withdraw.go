@@ -4,7 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/vuhara/swarmnet/client"
-	"github.com/vuhara/swarmnet/internal/mission/incident"
+	"github.com/vuhara/swarmnet/internal/mission/fold"
 )
 
 func newWithdrawCommand() *cobra.Command {
@@ -24,7 +24,7 @@ func newWithdrawCommand() *cobra.Command {
 				return err
 			}
 			return printResult(options, command.OutOrStdout(), result, func(result client.BatchWithdrawal) string {
-				return "Withdrew " + incident.FormatCount(result.WithdrawnCount, "report") + ".\n"
+				return "Withdrew " + fold.FormatCount(result.WithdrawnCount, "report") + ".\n"
 			})
 		},
 	}

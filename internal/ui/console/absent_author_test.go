@@ -12,7 +12,6 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/mission/roster"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 )
 
 // restoreAfterRevokedSendersEnds restores the only post from a backup that precedes every kind of end of the incidents
@@ -41,31 +40,13 @@ func (m *mission) restoreAfterRevokedSendersEnds() *commandPost {
 	return post
 }
 
-func TestKnownIssueOnlyPostKeepsEndedIncidentsOfASenderThatIsRevokedLater(t *testing.T) {
-	knownissue.Expect(t, "a restored post without another post learns no closure, cancellation or withdrawal of a revoked handheld")
+func TestOnlyPostKeepsEndedIncidentsOfASenderThatIsRevokedLater(t *testing.T) {
 	runMission(t, func(m *mission) {
 		post := m.restoreAfterRevokedSendersEnds()
-		require.NoError(m.t, post.log.RequestCatchUp(m.t.Context(), ""))
-		m.deliverAll()
-		require.Len(m.t, post.listIncidents("status=open"), 8, "no handheld answers for one that is not revoked")
 		m.revoke(1)
 		m.deliverAll()
 		require.Equal(m.t, []string{"message h1 active assigned h3 reopened"}, summarizeIncidents(post.listIncidents("status=open")))
 		require.Len(m.t, listAssignments(m.nodes[3]), 1)
-	})
-}
-
-func TestPostIgnoresAThirdPartysEndsWithoutAnOperatorsRequest(t *testing.T) {
-	runMission(t, func(m *mission) {
-		post := m.restoreAfterRevokedSendersEnds()
-		m.revoke(1)
-		restoreBackup := m.createBackup(post)
-		require.NoError(m.t, post.log.RequestCatchUp(m.t.Context(), ""))
-		m.deliver(post.listSent()[0], m.nodes[2])
-		restoreBackup()
-		m.deliverAll()
-		require.NotEmpty(m.t, m.nodes[2].listSent())
-		require.Len(m.t, post.listIncidents("status=open"), 8)
 	})
 }
 
@@ -83,9 +64,7 @@ func TestNewPostKeepsARevokedSendersEndsThatOvertakeTheIncidents(t *testing.T) {
 		}
 		m.deliverAll(mate)
 		post := m.enrollEmptyPost("new post")
-		m.deliver(post.listSent()[0], mate)
-		m.deliverAll(mate)
-		require.Empty(m.t, post.listIncidents(""))
+		m.deliverAll(m.nodes[0], m.nodes[firstPost], m.nodes[3])
 		m.restart(post)
 		m.deliverAll()
 		m.requireNothingOpen(post)
@@ -106,36 +85,12 @@ func TestSurvivingPostForwardsADelayedClosureOfARevokedSendersFinding(t *testing
 	})
 }
 
-func TestLargeMissionPassesOnAPartialDeletionAndSamplesAFullOne(t *testing.T) {
-	const handheldCount = 200
-	runMission(t, func(m *mission) {
-		for index := 7; index < handheldCount; index++ {
-			m.contacts = append(m.contacts, roster.Contact{ID: mesh.HandheldID(index), Callsign: fmt.Sprint("h", index)})
-		}
-		for index := 7; index < handheldCount; index++ {
-			m.startNode(mesh.HandheldID(index))
-		}
-		m.publishRoster()
-		for _, address := range []string{allHands, "south", "h10", "h11", "h12"} {
-			m.send(m.nodes[0], "", client.Marker{UID: address}, allHands)
-			m.send(m.nodes[0], "", client.Marker{UID: address, Deleted: true}, address)
-		}
-		m.deliverAll()
-		m.revoke(0)
-		m.revoke(firstPost)
-		post := m.enrollEmptyPost("Command")
-		m.deliverAll()
-		m.requireNothingOpen(post)
-		require.Less(m.t, len(slices.DeleteFunc(m.listNodes(), func(p *commandPost) bool { return len(p.listSent()) == 0 })), handheldCount/2)
-	})
-}
-
 func TestOperatorsCatchUpOmitsADeletionThatWentToNoPost(t *testing.T) {
 	runMission(t, func(m *mission) {
 		m.send(m.nodes[1], "", client.Marker{UID: "casevac"}, allHands)
 		m.send(m.nodes[1], "", client.Marker{UID: "casevac", Deleted: true}, client.AddressOwnTeam)
 		m.deliverAll()
-		require.NoError(m.t, m.nodes[0].log.RequestCatchUp(m.t.Context(), ""))
+		require.NoError(m.t, m.nodes[0].log.RequestCatchUp(m.t.Context()))
 		m.deliverAll()
 		m.revoke(1)
 		m.deliverAll()
@@ -187,7 +142,7 @@ func TestNewTeamMemberLearnsWhatAnOutdatedPostMissed(t *testing.T) {
 				m.deliverAll(m.nodes[test.outdatedIndex])
 				member := m.enroll(roster.Contact{ID: mesh.HandheldID(7), Callsign: "medic", Team: "south"})
 				current.laterRoster.Store(nil)
-				m.deliverAll(current, m.nodes[1])
+				m.deliverAll(current, m.nodes[1], m.nodes[2], m.nodes[3])
 				require.Len(m.t, listAssignments(member), 1)
 				m.restart(m.nodes[test.outdatedIndex])
 				m.deliverAll()
@@ -230,5 +185,24 @@ func TestAssignedTeamWithoutMembersIsAFault(t *testing.T) {
 		m.enroll(roster.Contact{ID: mesh.HandheldID(7), Callsign: "medic", Team: "south"})
 		m.deliverAll()
 		require.Empty(m.t, m.nodes[0].getAlerts("").Faults)
+	})
+}
+
+func TestNewPostOfALargeMissionGetsADeletionThatWentToItsPredecessors(t *testing.T) {
+	const handheldCount = 100
+	runMission(t, func(m *mission) {
+		for index := 7; index < handheldCount; index++ {
+			m.enroll(roster.Contact{ID: mesh.HandheldID(index), Callsign: fmt.Sprint("h", index)})
+		}
+		for _, address := range []string{allHands, "south", "h10", "h99"} {
+			m.send(m.nodes[0], "", client.Marker{UID: address}, allHands)
+			m.send(m.nodes[0], "", client.Marker{UID: address, Deleted: true}, address)
+		}
+		m.deliverAll()
+		m.revoke(0)
+		m.revoke(firstPost)
+		post := m.enrollEmptyPost("Command")
+		m.deliverAll()
+		require.Len(m.t, post.listIncidents("status=ended"), 4)
 	})
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/mission/incident"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 )
 
 func TestCatchUpWidensNoAudienceThatLacksThePosts(t *testing.T) {
@@ -32,7 +31,6 @@ func TestCatchUpWidensNoAudienceThatLacksThePosts(t *testing.T) {
 				m.deliverAll()
 				m.revoke(test.senderIndex)
 				m.eraseDisk(post)
-				require.NoError(m.t, post.log.RequestFirstCatchUp(m.t.Context()))
 				m.deliverAll()
 				require.Len(m.t, post.listIncidents(""), test.expectedOwnerCount)
 				list, err := post.log.ListIncidents(m.t.Context(), incident.Query{Reader: "Clerk"})
@@ -50,7 +48,6 @@ func TestRevocationAppliesNoDeletionThatWentToTwoTeams(t *testing.T) {
 		m.send(m.nodes[1], "", client.Marker{UID: "casevac", Deleted: true}, "north", "south")
 		m.deliverAll()
 		m.revoke(1)
-		require.NoError(m.t, m.nodes[0].log.RequestFirstCatchUp(m.t.Context()))
 		m.deliverAll()
 		require.Len(m.t, m.nodes[0].listIncidents("status=open"), 1)
 	})
@@ -122,7 +119,7 @@ func TestNamedRescuerPassesOnNoPrivateMarkerEdit(t *testing.T) {
 	runMission(t, func(m *mission) {
 		m.sendPrivateMarkerEdit("morphine")
 		m.revoke(1)
-		require.NoError(m.t, m.nodes[0].log.RequestCatchUp(m.t.Context(), ""))
+		require.NoError(m.t, m.nodes[0].log.RequestCatchUp(m.t.Context()))
 		m.deliverAll()
 		require.Empty(m.t, m.nodes[0].listIncidents("kind=marker")[0].Text)
 	})
@@ -131,7 +128,7 @@ func TestNamedRescuerPassesOnNoPrivateMarkerEdit(t *testing.T) {
 func TestSendersCatchUpAnswerHasNoPrivateEditOfASharedMarker(t *testing.T) {
 	runMission(t, func(m *mission) {
 		m.sendPrivateMarkerEdit("morphine")
-		require.NoError(m.t, m.nodes[0].log.RequestCatchUp(m.t.Context(), ""))
+		require.NoError(m.t, m.nodes[0].log.RequestCatchUp(m.t.Context()))
 		m.deliverAll()
 		require.Empty(m.t, m.nodes[0].listIncidents("kind=marker")[0].Text)
 	})
@@ -145,8 +142,7 @@ func TestNamedRescuerPassesOnAMarkerThatAlsoWentToThePosts(t *testing.T) {
 	})
 }
 
-func TestKnownIssueNamedRescuerGivesClosedIncidentsToANewPostAsOpen(t *testing.T) {
-	knownissue.Expect(t, "a named rescuer of another team gets no closure, and answers a catch-up for the revoked sender")
+func TestNamedRescuerGivesClosedIncidentsToANewPostAsOpen(t *testing.T) {
 	runMission(t, func(m *mission) {
 		for _, payload := range []any{client.Mayday{Text: "trapped"}, newFinding("a", "", 0, 0.9)} {
 			id := m.send(m.nodes[1], "", payload, client.AddressCommandPost, "h3")

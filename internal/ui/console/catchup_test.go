@@ -1,7 +1,6 @@
 package console
 
 import (
-	"maps"
 	"net/http"
 	"slices"
 	"testing"
@@ -57,7 +56,7 @@ func TestRestoredPostLearnsWhatEndedAfterItsBackup(t *testing.T) {
 			ids = append(ids, m.send(sender, "", payload))
 		}
 		m.deliverAll()
-		records, inbox, outbox := maps.Clone(post.records), slices.Clone(post.inbox), post.listSent()
+		records, inbox, outbox := post.records.Copy(), slices.Clone(post.inbox), post.listSent()
 		laterID := m.send(sender, "", newFinding("later", "", 900, 0.9))
 		m.send(sender, "", client.SurvivorReport{JobID: "withdrawn", IsWithdrawn: true})
 		m.send(m.nodes[2], "", client.Marker{UID: "a", Deleted: true})
@@ -73,7 +72,7 @@ func TestRestoredPostLearnsWhatEndedAfterItsBackup(t *testing.T) {
 		require.Equal(m.t, http.StatusAccepted, post.callEndpoint(http.MethodPost, "catch-up", "").Code)
 		m.deliverAll()
 		require.Empty(m.t, summarizeIncidents(post.listIncidents("status=open")))
-		require.Len(m.t, post.listIncidents(""), len(ids))
+		require.Len(m.t, post.listIncidents(""), len(ids)+1)
 		m.respond(post, ids[0], client.ResponseAssigned, "h2")
 		m.deliverAll()
 		require.Len(m.t, listAssignments(m.nodes[2]), 1, "the assignment follows the closure that the backup lacked")
@@ -94,10 +93,9 @@ func TestResentUrgentTextJoinsTheIncidentOfTheCatchUp(t *testing.T) {
 		m.deliverAll()
 		for range 2 {
 			for _, p := range []*commandPost{post, sender} {
-				require.Equal(m.t, []string{"message h1 active new h3 gas leak"}, summarizeIncidents(p.listIncidents("")))
+				require.Equal(m.t, []string{"message h1 active assigned h3 gas leak"}, summarizeIncidents(p.listIncidents("")))
 			}
 			m.eraseDisk(post)
-			require.NoError(m.t, post.log.RequestFirstCatchUp(m.t.Context()))
 			m.deliverAll()
 		}
 		m.send(sender, "", "gas leak", client.AddressCommandPost)
@@ -120,14 +118,12 @@ func TestNewPostTellsAnAssigneeOfAnEndThatTheLostPostMissed(t *testing.T) {
 		m.send(sender, "", client.SurvivorReport{JobID: "a", IsWithdrawn: true}, client.AddressCommandPost)
 		m.send(sender, "", client.Mayday{Cancel: true}, client.AddressCommandPost)
 		require.Len(m.t, listAssignments(assignee), 2)
-		require.NoError(m.t, post.log.RequestFirstCatchUp(m.t.Context()))
 		m.deliverAll()
 		require.Empty(m.t, listAssignments(assignee))
 		require.Empty(m.t, post.listIncidents("status=open"))
 		m.eraseDisk(post)
-		require.NoError(m.t, post.log.RequestFirstCatchUp(m.t.Context()))
 		m.deliverAll()
-		require.Empty(m.t, summarizeIncidents(post.listIncidents("")), "no later post announces the end again")
+		require.Empty(m.t, post.listSent(), "no later post announces the end again")
 	})
 }
 

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/geo"
+	"github.com/vuhara/swarmnet/internal/mission/fold"
 	"github.com/vuhara/swarmnet/internal/mission/incident"
 	"github.com/vuhara/swarmnet/internal/mission/roster"
 	"github.com/vuhara/swarmnet/internal/protocol/telemetry"
@@ -132,7 +133,7 @@ func (c *Console) listPositions(ctx context.Context) (reports []service.Position
 	roster := c.config.Handheld.GetRoster()
 	for _, handheld := range picture.Handhelds {
 		if handheld.Position != (geo.Point{}) {
-			position := incident.UnprojectPoint(roster.Origin, handheld.Position)
+			position := fold.UnprojectPoint(roster.Origin, handheld.Position)
 			reports = append(reports, service.PositionReport{Contact: roster.GetContact(handheld.ID), Position: position, Age: handheld.PositionAge})
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/mission/fold"
 	"github.com/vuhara/swarmnet/internal/mission/incident"
 )
 
@@ -16,7 +17,7 @@ func TestOpenAPIMatchesRoutesAndTypes(t *testing.T) {
 	p := newCommandPost(t, true)
 	require.ElementsMatch(t, p.patterns, p.contract.ListPatterns("console"))
 	for name, value := range map[string]any{
-		"Incident": incident.Incident{}, "IncidentList": incident.List{}, "Sighting": incident.Sighting{}, "Batch": incident.Batch{}, "Action": incident.Action{},
+		"Incident": fold.Incident{}, "IncidentList": incident.List{}, "Sighting": fold.Sighting{}, "Batch": fold.Batch{}, "Action": fold.Action{},
 		"Point": point{}, "ControlRequest": controlRequest{}, "ResponseRequest": incident.ResponseRequest{},
 	} {
 		p.contract.CheckSchema("Console"+name, value)

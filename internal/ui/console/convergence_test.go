@@ -3,13 +3,15 @@ package console
 import (
 	"bytes"
 	"cmp"
-	"compress/gzip"
 	"encoding/json"
+	"flag"
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -18,369 +20,610 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/base/wire"
+	"github.com/vuhara/swarmnet/internal/mission/event"
+	"github.com/vuhara/swarmnet/internal/mission/fold"
 	"github.com/vuhara/swarmnet/internal/mission/incident"
 	"github.com/vuhara/swarmnet/internal/mission/roster"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 )
 
-const (
-	historyCount, operationCount = 100, 16
-	// replayCount is the number of arrival orders in which a command post's messages are applied again.
-	replayCount = 20
-	secretText  = "secret"
+var (
+	historyCount     = flag.Uint64("histories", 24, "the number of random histories")
+	firstHistorySeed = flag.Uint64("first-history", 0, "the seed of the first random history")
 )
 
-// sentMayday is a mayday or a cancellation. Its index in history.maydays is its true order.
-type sentMayday struct {
-	id, address string
-	isCancel    bool
+const operationCount = 200
+
+var (
+	teams         = []string{"north", "south", "east"}
+	secretPattern = regexp.MustCompile(`secret-\d+-`)
+)
+
+// root is what the history knows of an event that one of its operations has sent.
+type root struct {
+	id        message.ID
+	phone     string
+	addresses []string // "all", "command-post", "team:" and a name, or a person's address
+	secret    string   // occurs in its body, and in no other event
+	isCancel  bool
+	isMayday  bool
 }
 
 // history is a random sequence of operations on a mission, each taken from its author's view at the time.
 type history struct {
 	*mission
-	random       *rand.Rand
-	maydays      []sentMayday
-	reportIDs    map[string]string // by job ID, until the withdrawal
-	hasDiskLoss  bool              // otherwise clocks step
-	secretOwners map[string]bool   // the addresses that may read secretText
-	hasRecovery  bool              // a cancellation or a closure may also arrive in a post's snapshot
+	random  *rand.Rand
+	roots   []*root // in the true order
+	jobIDs  map[mesh.NodeID][]string
+	backups map[*commandPost]func()
+	nextID  int
+
+	mutex    sync.Mutex // guards the remaining fields
+	lossRate float64
+	loss     *rand.Rand
+	received map[mesh.NodeID]map[string]bool // the secrets in the datagrams that each handheld got
 }
 
 func pickItem[T any](random *rand.Rand, items []T) T { return items[random.IntN(len(items))] }
 
-// TestRandomHistoriesConverge checks the logs against the true order of events, whatever the order of arrival.
+// TestRandomHistoriesConverge runs three command posts and five rescuers through lost and restored disks, revocations,
+// team moves, outdated rosters, wrong clocks, partitions and lost datagrams.
 func TestRandomHistoriesConverge(t *testing.T) {
-	for seed := range uint64(historyCount) {
+	for offset := range *historyCount {
+		seed := *firstHistorySeed + offset
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
-				h := &history{mission: newMission(t), random: rand.New(rand.NewPCG(seed, 1)), reportIDs: map[string]string{}, hasDiskLoss: seed%4 == 0}
-				h.secretOwners = map[string]bool{"Ana@h1": true, "h0": true}
+				h := newHistory(t, seed)
 				for index := range operationCount {
 					h.runOperation(index)
-					for range h.random.IntN(12) {
-						h.deliverRandomly()
-					}
+					h.deliverRandomly()
 				}
-				for h.deliverRandomly() {
-				}
-				h.deliverAll()
-				h.checkAgreement()
-				h.checkAssignments()
-				h.checkReplays()
-				h.checkNewcomers()
-				h.checkPrivacy()
+				h.heal()
+				h.check()
 			})
 		})
 	}
 }
 
-func (h *history) runOperation(index int) {
-	rescuer, post := h.nodes[1+h.random.IntN(3)], h.nodes[pickItem(h.random, []int{0, firstPost})]
-	phone := ""
-	if rescuer == h.nodes[1] && h.random.IntN(3) == 0 {
-		phone = "Ana"
+func newHistory(t *testing.T, seed uint64) *history {
+	h := &history{
+		mission: newMission(t), random: rand.New(rand.NewPCG(seed, 1)), jobIDs: map[mesh.NodeID][]string{}, backups: map[*commandPost]func(){}, nextID: 8,
+		loss: rand.New(rand.NewPCG(seed, 2)), received: map[mesh.NodeID]map[string]bool{},
 	}
-	position := getPositionEast(float64(9*h.random.IntN(5)), 5)
-	kind := h.random.IntN(20)
-	h.t.Logf("operation %d: kind %d, %s, phone %q, %s", index, kind, rescuer.self, phone, post.self)
-	switch {
-	case kind < 6:
-		mayday := client.Mayday{Text: fmt.Sprint("text ", index), Position: getPositionEast(float64(100*index), 0), Cancel: kind >= 4}
-		id := h.send(rescuer, phone, mayday, client.AddressAllHands)
-		h.maydays = append(h.maydays, sentMayday{id, rescuer.GetRoster().GetPhone(rescuer.self, phone).Address(), mayday.Cancel})
-	case kind < 9:
-		report := newReport(fmt.Sprint(rescuer.self, "-", index), position)
-		report.Batch = "flight"
-		h.reportIDs[report.JobID] = h.send(rescuer, "", report)
-	case kind < 10:
-		for _, jobID := range slices.Sorted(maps.Keys(h.reportIDs)) {
-			if strings.HasPrefix(jobID, rescuer.self.String()) {
-				h.send(rescuer, "", client.SurvivorReport{JobID: jobID, IsWithdrawn: true})
-				delete(h.reportIDs, jobID)
-				break
+	h.lossRate = pickItem(h.random, []float64{0, 0.02, 0.2})
+	h.checkDatagram = func(_, destination mesh.NodeID, payload []byte) bool {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		if h.received[destination] == nil {
+			h.received[destination] = map[string]bool{}
+		}
+		if bytes.Contains(payload, []byte("secret-")) {
+			for _, secret := range secretPattern.FindAll(payload, -1) {
+				h.received[destination][string(secret)] = true
 			}
 		}
+		return h.loss.Float64() < h.lossRate
+	}
+	h.enroll(roster.Contact{ID: mesh.HandheldID(4), Callsign: "h4", Team: "south"})
+	h.enroll(roster.Contact{ID: mesh.HandheldID(secondPost), Callsign: "post6", IsCommandPost: true})
+	h.enroll(roster.Contact{ID: mesh.HandheldID(7), Callsign: "h7", Team: "east"})
+	for _, p := range h.nodes {
+		p.applyChange(func() { p.hasStreams = true })
+	}
+	h.connect(h.listNodes())
+	return h
+}
+
+func (h *history) pickNode(isPost bool) *commandPost {
+	return pickItem(h.random, slices.DeleteFunc(h.listNodes(), func(p *commandPost) bool { return h.getContact(p.self).IsCommandPost != isPost }))
+}
+
+// getContact returns the present truth, which the roster of a handheld may lack.
+func (h *history) getContact(id mesh.NodeID) roster.Contact {
+	return h.contacts[slices.IndexFunc(h.contacts, func(contact roster.Contact) bool { return contact.ID == id })]
+}
+
+func (h *history) pickPerson() string {
+	return pickItem(h.random, []string{"", "", "Ana@"}) + pickItem(h.random, h.listNodes()).self.String()
+}
+
+func (h *history) pickAddresses() []string {
+	team := client.AddressTeamPrefix + pickItem(h.random, teams)
+	return pickItem(h.random, [][]string{
+		{allHands}, {allHands}, {client.AddressCommandPost}, {client.AddressCommandPost, team}, {client.AddressCommandPost, h.pickPerson()},
+		{team}, {h.pickPerson()}, {h.pickNode(true).self.String(), h.pickPerson()},
+	})
+}
+
+// sendRoot does nothing if the roster of sender refuses addresses. None select the default audience.
+func (h *history) sendRoot(sender *commandPost, phone string, payload any, secret string, addresses ...string) {
+	contacts := sender.GetRoster()
+	if _, err := contacts.AddressMessage(contacts.GetPhone(sender.self, phone), addresses); addresses != nil && err != nil {
+		return
+	}
+	sent := &root{id: event.ParseIDs(h.send(sender, phone, payload, addresses...))[0], phone: phone, addresses: addresses, secret: secret}
+	if addresses == nil {
+		sent.addresses = []string{client.AddressCommandPost, client.AddressTeamPrefix + sender.GetContact().Team}
+	}
+	if mayday, isMayday := payload.(client.Mayday); isMayday {
+		sent.isMayday, sent.isCancel = !mayday.Cancel, mayday.Cancel
+	}
+	h.roots = append(h.roots, sent)
+}
+
+func (h *history) runOperation(index int) {
+	rescuer, post, anybody := h.pickNode(false), h.pickNode(true), pickItem(h.random, h.listNodes())
+	phone, secret := pickItem(h.random, []string{"", "", "", "Ana"}), fmt.Sprintf("secret-%d-", index)
+	position := getPositionEast(float64(9*h.random.IntN(12)), pickItem(h.random, []float64{2, 5, 12}))
+	switch kind := h.random.IntN(100); {
 	case kind < 12:
-		h.send(pickItem(h.random, []*commandPost{rescuer, post}), "", client.Marker{UID: "zone", Position: position, Remarks: fmt.Sprint(index), Deleted: h.random.IntN(4) == 0}, client.AddressAllHands)
-	case kind < 13:
-		h.send(h.nodes[1], "Ana", secretText, "h0")
-	case kind < 18:
+		h.sendRoot(rescuer, phone, client.Mayday{Text: secret, Position: pickItem(h.random, []*client.Position{nil, getPositionEast(float64(100*index), 0)})}, secret, h.pickAddresses()...)
+	case kind < 17:
+		h.sendRoot(rescuer, phone, client.Mayday{Cancel: true}, "", allHands)
+	case kind < 33:
+		report := newReport(fmt.Sprint("job", index), position)
+		report.Batch, report.ImageName, report.ImageDigest = pickItem(h.random, []string{"", "flight"}), secret, fmt.Sprint(h.random.IntN(150))
+		h.jobIDs[rescuer.self] = append(h.jobIDs[rescuer.self], report.JobID)
+		h.sendRoot(rescuer, "", report, secret, pickItem(h.random, [][]string{nil, nil, nil, h.pickAddresses()})...)
+	case kind < 37 && h.jobIDs[rescuer.self] != nil:
+		h.sendRoot(rescuer, "", client.SurvivorReport{JobID: pickItem(h.random, h.jobIDs[rescuer.self]), IsWithdrawn: true}, "")
+	case kind < 43:
+		h.sendRoot(anybody, "", client.Marker{UID: fmt.Sprint(h.random.IntN(2)), Position: position, Remarks: secret, Deleted: h.random.IntN(4) == 0}, secret, h.pickAddresses()...)
+	case kind < 48:
+		h.sendRoot(rescuer, phone, secret, secret, h.pickAddresses()...)
+	case kind < 74:
 		h.respondRandomly(post)
-	case kind < 19 && h.hasDiskLoss:
-		h.eraseDisk(rescuer)
+	case kind < 78:
+		rescuer.applyChange(func() { rescuer.ownPosition = getPositionEast(float64(-50*index), 0) })
+	case kind < 80:
+		h.eraseDisk(anybody)
+	case kind < 83:
+		h.backups[anybody] = h.createBackup(anybody)
+	case kind < 86 && h.backups[anybody] != nil:
+		h.erasedSent = append(h.erasedSent, anybody.listSent()...)
+		h.backups[anybody]()
+	case kind < 89:
+		h.restart(anybody)
+		h.clockSteps[anybody.self] += time.Duration(h.random.IntN(5)-3) * time.Hour
+	case kind < 92:
+		h.changeRoster(func() { h.moveRescuer(rescuer.self.Index(), pickItem(h.random, teams)) })
+	case kind < 94:
+		h.replaceNode(anybody)
+	case kind < 95:
+		h.publishRoster()
 	default:
-		h.restart(rescuer)
-		if !h.hasDiskLoss {
-			h.clockSteps[rescuer.self] -= time.Hour
+		sides := make([][]*commandPost, 3)
+		for _, p := range h.listNodes() {
+			side := pickItem(h.random, []int{0, 0, 0, 1, 2})
+			sides[side] = append(sides[side], p)
+		}
+		h.connect(sides[:1+h.random.IntN(3)]...)
+	}
+	time.Sleep(time.Duration(h.random.IntN(4000)) * time.Millisecond)
+}
+
+// changeRoster lets some handhelds keep their roster.
+func (h *history) changeRoster(change func()) {
+	outdated := map[*commandPost]*roster.Roster{}
+	for _, p := range h.listNodes() {
+		if h.random.IntN(4) == 0 {
+			outdated[p] = p.GetRoster()
 		}
 	}
-	waitUntilIdle()
+	change()
+	for p, contacts := range outdated {
+		p.laterRoster.Store(contacts)
+	}
+}
+
+// replaceNode revokes lost, and enrolls another handheld with its role, and with its callsign or a new one.
+func (h *history) replaceNode(lost *commandPost) {
+	contact := h.getContact(lost.self)
+	contact.ID, h.nextID = mesh.HandheldID(h.nextID), h.nextID+1
+	contact.Callsign = pickItem(h.random, []string{contact.Callsign, contact.Callsign, contact.ID.String()})
+	lost.stop()
+	h.revoke(lost.self.Index())
+	h.changeRoster(func() {
+		p := h.enroll(contact)
+		p.applyChange(func() { p.hasStreams = true })
+	})
+	h.connect(h.listNodes())
 }
 
 func (h *history) respondRandomly(post *commandPost) {
-	records := slices.DeleteFunc(post.listIncidents(""), func(record *incident.Incident) bool {
-		return record.Kind == incident.KindMarker || record.State != incident.StateActive
+	require.NoError(h.t, post.log.Refresh(h.t.Context()))
+	list, err := post.log.ListIncidents(h.t.Context(), incident.Query{Limit: 12})
+	require.NoError(h.t, err)
+	records := slices.DeleteFunc(list.Incidents, func(record *fold.Incident) bool {
+		return record.Kind == fold.KindMarker || record.State != fold.StateActive
 	})
 	if len(records) == 0 {
 		return
 	}
 	record := pickItem(h.random, records)
-	request := incident.ResponseRequest{Incident: record.ID, Status: pickItem(h.random, []client.ResponseStatus{client.ResponseAcknowledged, client.ResponseAssigned, client.ResponseClosed})}
-	if request.Status == client.ResponseClosed && record.Kind == incident.KindSurvivor && h.random.IntN(2) == 0 {
-		_, err := post.log.CloseBatch(h.t.Context(), incident.BatchClosure{Batch: record.Address + "/flight"})
+	request := incident.ResponseRequest{Incident: record.ID, Status: pickItem(h.random, append(event.Statuses, client.ResponseAssigned, client.ResponseClosed))}
+	if batchID := record.GetBatchID(); request.Status == client.ResponseClosed && batchID != "" && h.random.IntN(2) == 0 {
+		_, err := post.log.CloseBatch(h.t.Context(), incident.BatchClosure{Batch: batchID})
 		require.NoError(h.t, err)
 		return
 	}
 	if request.Status == client.ResponseAssigned {
-		request.Assignee = new(pickItem(h.random, []string{"h2", "h3"}))
-		h.secretOwners[*request.Assignee] = h.secretOwners[*request.Assignee] || record.Text == secretText
-	}
-	h.t.Logf("%s: %s %v for %s", post.self, request.Status, *cmp.Or(request.Assignee, new("")), record.MessageIDs)
-	_, err := post.log.Respond(h.t.Context(), request, "")
-	require.NoError(h.t, err)
-}
-
-// deliverRandomly delivers the next message of one stream, or the repeat of a mayday that waits in one.
-func (h *history) deliverRandomly() bool {
-	streams := h.listStreams()
-	if len(streams) == 0 {
-		return false
-	}
-	stream := pickItem(h.random, streams)
-	if sent := pickItem(h.random, stream.messages); sent.ContentType == client.ContentTypeMayday && h.random.IntN(2) == 0 {
-		stream.recipient.addDelivery(newRepeat(sent))
-	} else {
-		h.deliver(stream.messages[0], stream.recipient)
-	}
-	h.checkOpenMaydays(stream.recipient)
-	return true
-}
-
-// checkOpenMaydays requires that a mayday in the inbox of p has ended only if a cancellation or a closure there follows it.
-func (h *history) checkOpenMaydays(p *commandPost) {
-	isReceived, isClosed := map[string]bool{}, map[string]bool{}
-	var deliveries []message.Delivery
-	p.applyChange(func() { deliveries = slices.Clone(p.inbox) })
-	for _, sent := range p.listSent() {
-		deliveries = append(deliveries, message.Delivery{ID: sent.ID, Content: sent.Content})
-	}
-	for _, delivery := range deliveries {
-		switch payload := (client.Content{ContentType: delivery.ContentType, Data: delivery.Body}).Decode().(type) {
-		case *client.Mayday:
-			isReceived[cmp.Or(payload.RepeatOf, delivery.ID.String())] = true
-		case *client.Response:
-			for _, id := range payload.MessageIDs {
-				isClosed[id] = isClosed[id] || payload.Status == client.ResponseClosed
-			}
+		request.Assignee = new(pickItem(h.random, []string{h.pickPerson(), h.pickNode(false).self.String(), client.AddressTeamPrefix + pickItem(h.random, teams)}))
+		if _, err := post.GetRoster().AddressMessage(roster.Contact{}, []string{*request.Assignee}); err != nil {
+			return
 		}
 	}
-	isOpen := listOpenMessages(p)
-	isRecovered, hasRecoveredClosure := h.decodeRecoveryAnswers(deliveries, p.self)
-	for index, mayday := range h.maydays {
-		mayHaveEnded := slices.ContainsFunc(h.maydays[index:], func(later sentMayday) bool {
-			isKnown := isReceived[later.id] || isRecovered[later.id]
-			return later.address == mayday.address && isKnown && (later.isCancel || isClosed[later.id] || hasRecoveredClosure[later.id])
-		})
-		isCancelled := slices.ContainsFunc(h.maydays[index:], func(later sentMayday) bool {
-			return later.address == mayday.address && isReceived[later.id] && later.isCancel
-		})
-		if isReceived[mayday.id] && !mayHaveEnded {
-			require.True(h.t, isOpen[mayday.id], "%s has ended the mayday %s", p.self, mayday.id)
-		}
-		if isCancelled && !h.hasDiskLoss {
-			require.False(h.t, isOpen[mayday.id], "%s shows the cancelled mayday %s", p.self, mayday.id)
-		}
+	if _, err = post.log.Respond(h.t.Context(), request, ""); err != nil { // an event may have arrived since the listing
+		require.ErrorIs(h.t, err, incident.ErrChanged)
 	}
 }
 
-// decodeRecoveryAnswers returns the maydays and cancellations in the snapshots that recipient has from
-// the command posts, and the messages that these snapshots close.
-func (h *history) decodeRecoveryAnswers(deliveries []message.Delivery, recipient mesh.NodeID) (isRecovered, isClosed map[string]bool) {
-	isRecovered, isClosed = map[string]bool{}, map[string]bool{}
-	for _, delivery := range deliveries {
-		if !h.hasRecovery || delivery.ContentType != client.ContentTypeInternalPrefix+"incidents+gzip" || delivery.ID.Sender.ID == recipient {
+// deliverRandomly delivers the first messages of some streams, or the repeat of a mayday that waits in one.
+func (h *history) deliverRandomly() {
+	for _, pending := range h.listStreams() {
+		sender := pending.messages[0].ID.Sender.ID
+		if !h.canReach(sender, pending.recipient.self) || !pending.recipient.GetRoster().IsEnrolled(sender) || h.random.IntN(3) == 0 {
 			continue
 		}
-		reader, err := gzip.NewReader(bytes.NewReader(delivery.Body))
+		if sent := pickItem(h.random, pending.messages); sent.ContentType == client.ContentTypeMayday && h.random.IntN(4) == 0 {
+			pending.recipient.addDelivery(newRepeat(sent))
+		} else {
+			h.deliver(pending.messages[0], pending.recipient)
+		}
+	}
+}
+
+// heal ends all faults. Its quiet time spans a round with each other handheld.
+func (h *history) heal() {
+	h.mutex.Lock()
+	h.lossRate = 0
+	h.mutex.Unlock()
+	h.publishRoster()
+	h.connect(h.listNodes())
+	h.settle(5 * time.Minute)
+}
+
+// isMember reports whether address includes the handheld id now or, with includesPast, at any time. It does not use package event.
+func (h *history) isMember(id mesh.NodeID, address string, includesPast bool) bool {
+	contact := h.getContact(id)
+	if team, isTeam := strings.CutPrefix(address, client.AddressTeamPrefix); isTeam {
+		return team != "" && (contact.Team == team || includesPast && slices.Contains(h.teamHistory[id], team))
+	}
+	if address == allHands || address == client.AddressCommandPost {
+		return address == allHands || contact.IsCommandPost
+	}
+	named, _ := mesh.ParseNodeID(address[strings.LastIndex(address, "@")+1:])
+	return h.getContact(named).Callsign == contact.Callsign && named <= id
+}
+
+func (h *history) isAnyMember(id mesh.NodeID, addresses []string, includesPast bool) bool {
+	return slices.ContainsFunc(addresses, func(address string) bool { return h.isMember(id, address, includesPast) })
+}
+
+// oracle decides who may see which event from all that was ever sent.
+type oracle struct {
+	*history
+	sent      map[message.ID]*event.Record
+	addresses map[message.ID][]string
+	held      map[mesh.NodeID]map[message.ID]*event.Record
+	// surviving holds the events that some handheld has and may pass on.
+	surviving map[message.ID]*event.Record
+}
+
+func formatScopes(scopes []event.Scope) (addresses []string) {
+	for _, scope := range scopes {
+		addresses = append(addresses, map[event.ScopeKind]string{
+			event.ScopeAll: allHands, event.ScopePosts: client.AddressCommandPost, event.ScopeTeam: client.AddressTeamPrefix + scope.Name,
+			event.ScopeHandheld: scope.Handheld.String(), event.ScopePerson: scope.Handheld.String(),
+		}[scope.Kind])
+	}
+	return addresses
+}
+
+func (h *history) newOracle() *oracle {
+	o := &oracle{
+		history: h, sent: map[message.ID]*event.Record{}, addresses: map[message.ID][]string{},
+		held: map[mesh.NodeID]map[message.ID]*event.Record{}, surviving: map[message.ID]*event.Record{},
+	}
+	for _, sent := range h.listAllSent() {
+		if sent.Event != nil {
+			record := event.ReadRecord(wire.NewReader(sent.Event))
+			o.sent[record.ID], o.addresses[record.ID] = record, formatScopes(record.Scopes)
+		}
+	}
+	for _, sent := range h.roots { // the operation's own addresses, so that a wrong scope shows
+		o.addresses[sent.id] = append(slices.Clone(sent.addresses), sent.id.Sender.ID.String())
+	}
+	for _, p := range h.listNodes() {
+		records, err := p.ReadEvents(h.t.Context(), slices.Collect(maps.Keys(o.sent)))
 		require.NoError(h.t, err)
-		var records []*incident.Incident
-		require.NoError(h.t, json.NewDecoder(reader).Decode(&records))
+		o.held[p.self] = map[message.ID]*event.Record{}
 		for _, record := range records {
-			for _, mayday := range record.Maydays {
-				isRecovered[mayday.ID] = true
+			o.held[p.self][record.ID] = record
+			if record.Has(event.Status) && o.isAnyMember(p.self, o.addresses[record.ID], true) {
+				o.surviving[record.ID] = record
 			}
-			for _, taken := range record.Actions {
-				for _, id := range taken.MessageIDs {
-					isClosed[id] = isClosed[id] || taken.Status == client.ResponseClosed
+		}
+	}
+	for id, held := range o.held {
+		for _, record := range held {
+			if !record.Has(event.Status) && o.mustHaveRoot(id, record) {
+				o.surviving[record.ID] = record
+			}
+		}
+	}
+	return o
+}
+
+// concerns reports whether status is one of the status events of subject.
+func concerns(status, subject *event.Record) bool {
+	if status.IsDecision() {
+		return slices.Contains(status.Names, subject.ID) || status.PositionID == subject.ID
+	}
+	return status.Has(event.Status) && !subject.Has(event.Status) && status.GetTopic() == subject.GetTopic() && (status.Kind != event.KindCancellation || status.Cancels(&subject.Event))
+}
+
+// listAssignees returns everybody whom one of records has assigned to subject, and those whom no later action has replaced.
+func listAssignees(records map[message.ID]*event.Record, subject *event.Record) (all, present []string) {
+	var decisions []*event.Record
+	for _, decision := range records {
+		if decision.IsDecision() && concerns(decision, subject) {
+			decisions = append(decisions, decision)
+		}
+	}
+	for _, decision := range decisions {
+		isReplaced := slices.ContainsFunc(decisions, func(later *event.Record) bool {
+			return later.Kind == event.KindAction && (later.Clock > decision.Clock || decision.Kind == event.KindAction && event.Compare(&later.Event, &decision.Event) > 0)
+		})
+		if decision.AssigneeAddress != "" {
+			if all = append(all, decision.AssigneeAddress); !isReplaced && decision.Status != client.ResponseClosed {
+				present = append(present, decision.AssigneeAddress)
+			}
+		}
+	}
+	return all, present
+}
+
+func (o *oracle) mustHaveRoot(id mesh.NodeID, subject *event.Record) bool {
+	if o.isAnyMember(id, o.addresses[subject.ID], false) {
+		return true
+	}
+	_, present := listAssignees(o.surviving, subject)
+	return o.isAnyMember(id, present, false)
+}
+
+// wasEverEntitled reports whether the handheld id was an addressee or an assignee of subject, or has replaced one.
+func (o *oracle) wasEverEntitled(id mesh.NodeID, subject *event.Record) bool {
+	assignees, _ := listAssignees(o.sent, subject)
+	return o.isAnyMember(id, slices.Concat(o.addresses[subject.ID], assignees), true)
+}
+
+// listVisible returns the events that p may see: the roots for which it is an addressee or the assignee, those that it got
+// while it was, and the status events of all these. Only those who serve an assignee get its updates.
+func (o *oracle) listVisible(p *commandPost) map[message.ID]bool {
+	isVisible := map[message.ID]bool{}
+	for id, record := range o.sent {
+		switch {
+		case record.Has(event.Status):
+			isVisible[id] = isVisible[id] || o.surviving[id] != nil && o.isAnyMember(p.self, o.addresses[id], true)
+		case o.surviving[id] != nil && o.mustHaveRoot(p.self, record) || o.held[p.self][id] != nil && o.wasEverEntitled(p.self, record):
+			isVisible[id] = true
+			assignees, _ := listAssignees(o.surviving, record)
+			isShared := event.IncludesPosts(record.Scopes)
+			for _, status := range o.surviving {
+				isEntitled := o.isAnyMember(p.self, assignees, true)
+				if o.isAnyMember(p.self, o.addresses[id], true) {
+					isEntitled = status.Kind != event.KindUpdate || !isShared
+				}
+				if isEntitled && concerns(status, record) && o.isServed(status, record) {
+					isVisible[status.ID] = true
 				}
 			}
 		}
 	}
-	return isRecovered, isClosed
+	maps.DeleteFunc(isVisible, func(_ message.ID, value bool) bool { return !value })
+	return isVisible
 }
 
-func listOpenMessages(p *commandPost) map[string]bool {
-	isOpen := map[string]bool{}
-	for _, record := range p.listIncidents("status=open") {
-		for _, id := range record.MessageIDs {
-			isOpen[id] = true
+// isServed reports whether some handheld has both status and subject. Nobody else can know who may have status.
+func (o *oracle) isServed(status, subject *event.Record) bool {
+	for _, held := range o.held {
+		if held[status.ID] != nil && held[subject.ID] != nil {
+			return true
 		}
 	}
-	return isOpen
+	return false
 }
 
-// describeSharedState returns the marker, and the persons who have an open mayday. The handhelds may group
-// a person's maydays differently around a closure, so it has the details only where no mayday was closed.
-func (h *history) describeSharedState(p *commandPost) map[string]string {
-	state := map[string]string{}
-	for _, record := range p.listIncidents("status=open") {
-		switch {
-		case record.Kind == incident.KindMarker:
-			state[record.ID] = fmt.Sprint(record.Text, record.At)
-		case record.Kind != incident.KindMayday || h.hasDiskLoss:
-		case slices.ContainsFunc(h.nodes[0].listIncidents("kind=mayday"), func(other *incident.Incident) bool {
-			return other.Address == record.Address && slices.ContainsFunc(other.Actions, func(taken incident.Action) bool { return taken.Status == client.ResponseClosed })
-		}):
-			state[record.Address] = "open"
-		default:
-			state[record.Address] = fmt.Sprint(record.MessageIDs, record.Text, record.At, record.Status, record.Assignee)
+// lazyText is computed only for the message of a failure.
+type lazyText func() string
+
+func (f lazyText) String() string { return f() }
+
+// describe lists the events of record, and whether p has each.
+func (o *oracle) describe(p *commandPost, record *fold.Incident) lazyText {
+	return func() string {
+		text := fmt.Sprintln(record.ID, record.State, record.Status, record.AssigneeAddress, record.MessageIDs)
+		for _, id := range event.ParseIDs(record.MessageIDs...) {
+			for _, other := range slices.SortedFunc(maps.Values(o.sent), func(a, b *event.Record) int { return event.Compare(&a.Event, &b.Event) }) {
+				if other.ID == id || concerns(other, o.sent[id]) {
+					text += fmt.Sprintln(other.ID, other.Kind, other.Clock, other.Status, other.AssigneeAddress, other.ActionID, o.addresses[other.ID], "held:", o.held[p.self][other.ID] != nil, "surviving:", o.surviving[other.ID] != nil)
+				}
+			}
 		}
+		return text
 	}
-	return state
 }
 
-func (h *history) checkAgreement() {
-	expected, isOpenAtPost := h.describeSharedState(h.nodes[0]), listOpenMessages(h.nodes[0])
+func (h *history) check() {
+	o := h.newOracle()
 	for _, p := range h.listNodes() {
-		if h.erasedIDs[p.self] {
-			continue
+		o.checkView(p)
+		o.checkPrivacy(p)
+	}
+	o.checkPostsAgree()
+	o.checkAssignments()
+	o.checkMaydays()
+}
+
+func listAllIncidents(p *commandPost, phone string) []*fold.Incident {
+	require.NoError(p.t, p.log.Refresh(p.t.Context()))
+	list, err := p.log.ListIncidents(p.t.Context(), incident.Query{Reader: phone})
+	require.NoError(p.t, err)
+	return list.Incidents
+}
+
+func encodeByID(t testing.TB, records []*fold.Incident) map[string]string {
+	encoded := map[string]string{}
+	for _, record := range records {
+		copied := *record
+		copied.Revision = 0
+		value, err := json.Marshal(&copied)
+		require.NoError(t, err)
+		require.Empty(t, encoded[record.ID], "%s is listed twice", record.ID)
+		encoded[record.ID] = string(value)
+	}
+	return encoded
+}
+
+// checkView requires that p has lost nothing, has every event that it may see, and shows exactly their fold.
+func (o *oracle) checkView(p *commandPost) {
+	held := o.held[p.self]
+	for _, sent := range p.listSent() {
+		require.True(o.t, sent.Event == nil || held[sent.ID] != nil, "%s lacks its own event %s", p.self, sent.ID)
+	}
+	for id := range o.listVisible(p) {
+		require.NotNil(o.t, held[id], "%s lacks %+v", p.self, o.sent[id].Event)
+		hasBody := func(other map[message.ID]*event.Record, otherID mesh.NodeID) bool {
+			return other[id] != nil && other[id].Body != nil && o.isAnyMember(otherID, o.addresses[id], false)
 		}
-		require.Equal(h.t, expected, h.describeSharedState(p), p.self.String())
-		for _, record := range p.listIncidents("status=open&kind=survivor") {
-			require.True(h.t, slices.ContainsFunc(record.MessageIDs, func(id string) bool { return isOpenAtPost[id] }), "%s has the closed finding %s open", p.self, record.MessageIDs)
+		for otherID, other := range o.held {
+			require.False(o.t, hasBody(other, otherID) && o.isAnyMember(p.self, o.addresses[id], false) && held[id].Body == nil, "%s lacks the body of %s", p.self, id)
 		}
-		before := summarizeIncidents(p.listIncidents(""))
-		for _, sent := range h.listAllSent() {
-			if (sent.ContentType == client.ContentTypeMayday || sent.ContentType == client.ContentTypeSurvivor) && sent.ID.Sender.ID != p.self && slices.Contains(sent.Audience, p.self) {
-				p.addDelivery(newRepeat(sent))
+	}
+	contacts := p.GetRoster()
+	view := fold.Viewpoint{Roster: contacts, Self: p.self, Membership: event.NewMembership(contacts, contacts.ListRevoked(), p.self)}
+	folded := fold.Fold(view, slices.Collect(maps.Values(held)))
+	for _, phone := range []string{"", "Ana"} {
+		var expected []*fold.Incident
+		for _, record := range folded {
+			if record.Kind != fold.KindReference && fold.HasReader(record.Readers, phone) {
+				expected = append(expected, record.RestrictToReader(func(readers []string) bool { return fold.HasReader(readers, phone) }))
 			}
 		}
-		h.restart(p)
-		require.ElementsMatch(h.t, before, summarizeIncidents(p.listIncidents("")), "copies and a restart have changed %s", p.self)
+		expectedByID, actualByID := encodeByID(o.t, expected), encodeByID(o.t, listAllIncidents(p, phone))
+		for _, id := range slices.Concat(slices.Collect(maps.Keys(expectedByID)), slices.Collect(maps.Keys(actualByID))) {
+			require.Equal(o.t, expectedByID[id], actualByID[id], "%s, phone %q", p.self, phone)
+		}
 	}
 }
 
-// checkAssignments requires a card for each open assignment of a command post, and none for an incident that has ended.
-func (h *history) checkAssignments() {
-	for _, index := range []int{2, 3} {
-		assignee := h.nodes[index]
-		cards := listAssignments(assignee)
-		for _, record := range slices.Concat(h.nodes[0].listIncidents("status=open"), h.nodes[firstPost].listIncidents("status=open")) {
-			if record.AssigneeAddress == assignee.self.String() && !h.erasedIDs[assignee.self] && !h.hasDiskLoss {
-				require.True(h.t, slices.ContainsFunc(cards, func(card *incident.Incident) bool {
-					return card.Kind == incident.KindMayday && card.Address == record.Address || hasCommonMessage(card, record) || hasCommonAssignment(card, record)
-				}), "%s has no card for %s", assignee.self, record.MessageIDs)
+// checkPrivacy searches the datagrams, the inbox and the events of p for bodies, and the views of its persons for texts that name another.
+func (o *oracle) checkPrivacy(p *commandPost) {
+	o.mutex.Lock()
+	hasSecret := maps.Clone(o.received[p.self])
+	o.mutex.Unlock()
+	var stored []byte
+	p.applyChange(func() {
+		for _, delivery := range p.inbox {
+			stored = append(append(stored, delivery.Body...), delivery.Event...)
+		}
+	})
+	for _, record := range o.held[p.self] {
+		stored = append(stored, record.Body...)
+		require.True(o.t, record.Has(event.Status) || o.wasEverEntitled(p.self, record), "%s has %+v", p.self, record.Event)
+	}
+	views := map[string][]byte{}
+	for _, phone := range []string{"", "Ana"} {
+		views[phone], _ = json.Marshal([]any{listAllIncidents(p, phone), p.getAlerts(phone)})
+	}
+	for _, sent := range o.roots {
+		if record := o.sent[sent.id]; sent.secret != "" {
+			isEntitled := o.wasEverEntitled(p.self, record)
+			require.True(o.t, isEntitled || !hasSecret[sent.secret] && !bytes.Contains(stored, []byte(sent.secret)), "%s got the body of %+v", p.self, record.Event)
+			assignees, _ := listAssignees(o.sent, record)
+			addresses := slices.Concat(sent.addresses, assignees, []string{record.GetAddress()})
+			for phone, view := range views {
+				mayRead := slices.ContainsFunc(addresses, func(address string) bool {
+					isPerson := address[0] == 'h' || strings.Contains(address, "@")
+					return o.isMember(p.self, address, true) && (!isPerson || strings.HasPrefix(address, "Ana@") == (phone == "Ana"))
+				})
+				// A marker stays visible to everybody who got one of its edits, and a finding to everybody who has one of its sightings.
+				isShared := isEntitled && (record.Kind == event.KindMarker || record.Kind == event.KindSighting)
+				require.True(o.t, mayRead || isShared || !bytes.Contains(view, []byte(sent.secret)), "%q of %s reads %s", phone, p.self, o.describe(p, &fold.Incident{MessageIDs: []string{sent.id.String()}}))
 			}
+		}
+	}
+}
+
+// checkPostsAgree compares all that the posts show of the incidents for all posts, apart from the times and order of arrival.
+func (o *oracle) checkPostsAgree() {
+	var expected []string
+	for index, post := range slices.DeleteFunc(o.listNodes(), func(p *commandPost) bool { return !p.GetContact().IsCommandPost }) {
+		var described []string
+		for _, record := range listAllIncidents(post, "") {
+			if !record.IsPrivate && record.Kind != fold.KindMarker {
+				described = append(described, fmt.Sprint(record.ID, slices.Sorted(slices.Values(record.MessageIDs)), record.State, record.Status, record.AssigneeAddress,
+					record.Text, record.GetDestination(), record.Probability, record.DetectionCount, len(record.Actions), "\n"))
+			}
+		}
+		if slices.Sort(described); index == 0 {
+			expected = described
+		}
+		require.Equal(o.t, expected, described, post.self.String())
+	}
+}
+
+// checkAssignments requires that the assignee of an open incident has all its roots and a card with the post's destination,
+// and that nobody has a card for what the posts have ended. A handheld that has only some sightings may group them differently.
+func (o *oracle) checkAssignments() {
+	records := slices.DeleteFunc(listAllIncidents(o.pickNode(true), ""), func(record *fold.Incident) bool { return record.IsPrivate })
+	for _, p := range o.listNodes() {
+		cards := listAssignments(p)
+		for _, record := range records {
+			if !record.IsOpen() || record.Assignee == "" || strings.Contains(record.AssigneeAddress, "@") || !o.isMember(p.self, record.AssigneeAddress, false) {
+				continue
+			}
+			for _, id := range event.ParseIDs(record.MessageIDs...) {
+				require.NotNil(o.t, o.held[p.self][id], "%s lacks a root of %s", p.self, o.describe(p, record))
+			}
+			index := slices.IndexFunc(cards, func(card *fold.Incident) bool { return hasCommonMessage(card, record) })
+			require.GreaterOrEqual(o.t, index, 0, "%s has no card for %s", p.self, o.describe(p, record))
+			destination := cmp.Or(cards[index].Briefing.SenderPosition, cards[index].Briefing.Position)
+			require.False(o.t, record.Kind != fold.KindSurvivor && fold.HasMoved(record.GetDestination(), destination), "%s is sent elsewhere for %s", p.self, o.describe(p, record))
 		}
 		for _, card := range cards {
-			require.True(h.t, h.hasDiskLoss || slices.ContainsFunc(h.nodes[0].listIncidents("status=open"), func(record *incident.Incident) bool {
-				return hasCommonMessage(card, record) || hasCommonAssignment(card, record)
-			}),
-				"%s has a card for the ended incident %s", assignee.self, card.MessageIDs)
+			shown := slices.DeleteFunc(slices.Clone(records), func(record *fold.Incident) bool { return !hasCommonMessage(card, record) })
+			require.True(o.t, len(shown) == 0 || slices.ContainsFunc(shown, (*fold.Incident).IsOpen), "%s has a card for the ended %s", p.self, o.describe(p, card))
 		}
 	}
 }
 
-func hasCommonMessage(a, b *incident.Incident) bool {
+func hasCommonMessage(a, b *fold.Incident) bool {
 	return slices.ContainsFunc(a.MessageIDs, func(id string) bool { return slices.Contains(b.MessageIDs, id) })
 }
 
-// hasCommonAssignment reports whether card shows the deciding action of the finding record, and has a briefing for one
-// of its sightings. An assignee has one card for an action, even if another post has its messages in two findings.
-func hasCommonAssignment(card, record *incident.Incident) bool {
-	if record.Kind != incident.KindSurvivor || record.AssigneeAddress != card.AssigneeAddress || card.Briefing == nil {
-		return false
-	}
-	isBriefed := slices.ContainsFunc(record.MessageIDs, func(id string) bool { return slices.Contains(card.Briefing.MessageIDs, id) })
-	return isBriefed && card.Actions[len(card.Actions)-1].MessageID == record.Actions[len(record.Actions)-1].MessageID
-}
-
-// checkReplays gives all messages for the command posts to an observer, in orders that keep each sender's.
-func (h *history) checkReplays() {
-	expected := h.describeSharedState(h.nodes[0])
-	for range replayCount {
-		observer := newHandheld(h.t, 4, h.nodes[0].GetRoster())
-		remaining := slices.DeleteFunc(h.listAllSent(), func(sent message.Status) bool { return sent.Channel != message.AllHands })
-		for len(remaining) > 0 {
-			sender := pickItem(h.random, remaining).ID.Sender
-			index := slices.IndexFunc(remaining, func(sent message.Status) bool { return sent.ID.Sender == sender })
-			observer.addDelivery(convertToDelivery(remaining[index]))
-			remaining = slices.Delete(remaining, index, index+1)
-		}
-		require.Equal(h.t, expected, h.describeSharedState(observer))
-		observer.stop()
-	}
-}
-
-// checkNewcomers enrolls a rescuer and a command post, after it may have revoked a rescuer and the other posts.
-func (h *history) checkNewcomers() {
-	if h.hasDiskLoss {
-		return
-	}
-	expected, expectedOpen := h.describeSharedState(h.nodes[0]), listOpenMessages(h.nodes[0])
-	if h.random.IntN(2) == 0 {
-		h.revoke(1)
-	}
-	enrolled := h.enroll(roster.Contact{ID: mesh.HandheldID(7), Callsign: "medic"})
-	h.deliverAll()
-	state := h.describeSharedState(enrolled)
-	for name, value := range expected {
-		require.True(h.t, strings.HasPrefix(name, "marker") || state[name] == value, "the enrolled handheld has %q for %s, expected %q", state[name], name, value)
-	}
-	if h.random.IntN(2) == 0 {
-		h.revoke(0)
-		h.revoke(firstPost)
-	}
-	post := h.enroll(roster.Contact{ID: mesh.HandheldID(secondPost), Callsign: "new post", IsCommandPost: true})
-	require.NoError(h.t, post.log.RequestCatchUp(h.t.Context(), ""))
-	h.deliverAll()
-	require.Equal(h.t, expected, h.describeSharedState(post), "the new post")
-	isOpen := listOpenMessages(post)
-	for _, id := range h.reportIDs {
-		require.True(h.t, h.hasSentClosure(id) || expectedOpen[id] && isOpen[id], "a command post lacks the report %s", id)
-	}
-}
-
-func (h *history) hasSentClosure(messageID string) bool {
-	return slices.ContainsFunc(h.listAllSent(), func(sent message.Status) bool {
-		return strings.Contains(string(sent.Body), `"closed"`) && strings.Contains(string(sent.Body), `"`+messageID+`"`)
-	})
-}
-
-func (h *history) checkPrivacy() {
-	for _, p := range h.listNodes() {
-		for _, phone := range []string{"", "Ana"} {
-			if address := p.GetRoster().GetPhone(p.self, phone).Address(); !h.secretOwners[address] {
-				require.False(h.t, canReadText(p, phone, secretText), "%s can read the private text", address)
+// checkMaydays requires that a mayday has ended only by a cancellation that was really sent later, or by a closure of it or of a later mayday.
+func (o *oracle) checkMaydays() {
+	for _, p := range o.listNodes() {
+		isOpen := map[string]bool{}
+		for _, record := range slices.Concat(listAllIncidents(p, ""), listAllIncidents(p, "Ana")) {
+			for _, id := range slices.Concat(record.MessageIDs, record.RootIDs) {
+				isOpen[id] = record.IsOpen()
 			}
 		}
-	}
-}
-
-// canReadText reports whether text occurs in the inbox, the incidents or the alerts of a person of p.
-func canReadText(p *commandPost, phone, text string) bool {
-	alerts := p.getAlerts(phone)
-	list, err := p.log.ListIncidents(p.t.Context(), incident.Query{Reader: phone})
-	require.NoError(p.t, err)
-	visible, err := json.Marshal([]any{alerts, list})
-	require.NoError(p.t, err)
-	defer p.lockState()()
-	for _, delivery := range p.inbox {
-		if readers := p.ListAddressees(delivery); (readers == nil || slices.Contains(readers, phone)) && !strings.HasPrefix(delivery.ContentType, client.ContentTypeInternalPrefix) {
-			visible = append(visible, delivery.Body...)
+		for index, mayday := range o.roots {
+			if open, isShown := isOpen[mayday.id.String()]; !mayday.isMayday || !isShown || open {
+				continue
+			}
+			require.True(o.t, slices.ContainsFunc(o.roots[index:], func(later *root) bool {
+				isClosed := slices.ContainsFunc(slices.Collect(maps.Values(o.sent)), func(action *event.Record) bool {
+					return action.Status == client.ResponseClosed && slices.Contains(action.Names, later.id)
+				})
+				return later.id.Sender.ID == mayday.id.Sender.ID && later.phone == mayday.phone && (later.isCancel || later.isMayday && isClosed)
+			}), "%s has ended the mayday %s", p.self, mayday.id)
 		}
 	}
-	return strings.Contains(string(visible), text)
 }

@@ -4,14 +4,13 @@ import (
 	"encoding/json"
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
-	"github.com/vuhara/swarmnet/internal/mission/incident"
+	"github.com/vuhara/swarmnet/internal/mission/fold"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/store"
 )
@@ -20,7 +19,7 @@ import (
 func (m *mission) sendFootprint(sender *commandPost, recipients ...mesh.NodeID) {
 	scan := client.CoveredScan{JobID: sender.self.String()}
 	for _, corner := range []geo.Point{{}, {X: 40}, {X: 40, Y: 40}} {
-		scan.Footprint = append(scan.Footprint, *incident.UnprojectPoint(testOrigin, corner))
+		scan.Footprint = append(scan.Footprint, *fold.UnprojectPoint(testOrigin, corner))
 	}
 	body, err := json.Marshal(client.Coverage{Scans: []client.CoveredScan{scan}})
 	require.NoError(m.t, err)
@@ -31,7 +30,7 @@ func (m *mission) sendFootprint(sender *commandPost, recipients ...mesh.NodeID) 
 func (m *mission) requireFootprints(post *commandPost, expected map[string]int) {
 	m.t.Helper()
 	counts, totalCount := map[string]int{}, 0
-	require.NoError(m.t, post.log.VisitFootprints(m.t.Context(), func(sender incident.Sender, scan client.CoveredScan) {
+	require.NoError(m.t, post.log.VisitFootprints(m.t.Context(), func(sender fold.Sender, scan client.CoveredScan) {
 		require.Equal(m.t, scan.JobID, sender.Address)
 		counts[scan.JobID]++
 		totalCount++
@@ -57,14 +56,13 @@ func TestNewPostGetsEachFootprintOnce(t *testing.T) {
 				m.revoke(2)
 				if !hasOtherPost {
 					m.revoke(firstPost)
-					delete(expected, "h2")
 				}
 				post := m.enrollEmptyPost("Command")
 				for range 2 {
 					m.deliverAll()
 					m.requireFootprints(post, expected)
 					m.restart(post)
-					require.NoError(m.t, post.log.RequestCatchUp(m.t.Context(), ""))
+					require.NoError(m.t, post.log.RequestCatchUp(m.t.Context()))
 				}
 			})
 		})
@@ -76,7 +74,7 @@ func TestFootprintThatFollowsItsCatchUpCountsOnce(t *testing.T) {
 		post := m.nodes[0]
 		m.sendFootprint(m.nodes[1], post.self, m.nodes[firstPost].self)
 		m.deliverAll(post)
-		require.NoError(m.t, post.log.RequestCatchUp(m.t.Context(), ""))
+		require.NoError(m.t, post.log.RequestCatchUp(m.t.Context()))
 		m.deliverAll(m.nodes[1])
 		m.requireFootprints(post, map[string]int{"h1": 1})
 		m.restart(post)
@@ -85,58 +83,22 @@ func TestFootprintThatFollowsItsCatchUpCountsOnce(t *testing.T) {
 	})
 }
 
-func TestTransientReadErrorOmitsNoFootprintFromACatchUp(t *testing.T) {
+func TestReadErrorDelaysTheFootprintsOfANewPostAndOmitsNone(t *testing.T) {
 	runMission(t, func(m *mission) {
 		answering := m.nodes[0]
-		m.sendFootprint(m.nodes[1], answering.self)
+		for index := 1; index <= 2; index++ {
+			m.sendFootprint(m.nodes[index], answering.self)
+		}
 		m.deliverAll()
-		m.revoke(1)
-		answering.applyChange(func() { answering.readErrPrefix = "incident/coverage/" })
+		for _, index := range []int{1, 2, firstPost} {
+			m.revoke(index)
+		}
+		answering.setRecordError("mission/event/", store.ErrUnreadable)
 		post := m.enrollEmptyPost("new post")
 		m.deliverAll()
-		answering.applyChange(func() { answering.readErrPrefix = "" })
-		time.Sleep(time.Minute)
+		m.requireFootprints(post, map[string]int{})
+		answering.setRecordError("mission/event/", nil)
 		m.deliverAll()
-		m.requireFootprints(post, map[string]int{"h1": 1})
+		m.requireFootprints(post, map[string]int{"h1": 1, "h2": 1})
 	})
-}
-
-func TestCatchUpAnswerIsCompletedAfterALongReadError(t *testing.T) {
-	for _, isRestarted := range []bool{false, true} {
-		t.Run(fmt.Sprint("restarted=", isRestarted), func(t *testing.T) {
-			runMission(t, func(m *mission) {
-				answering := m.nodes[0]
-				for index := 1; index <= 2; index++ {
-					m.sendFootprint(m.nodes[index], answering.self)
-				}
-				m.deliverAll()
-				for _, index := range []int{1, 2, firstPost} {
-					m.revoke(index)
-				}
-				unreadableKey := answering.listKeys("incident/coverage/")[1]
-				answering.setReadError(unreadableKey, store.ErrUnreadable)
-				m.send(answering, "", client.Marker{UID: "zone"}, allHands)
-				post := m.enrollEmptyPost("new post")
-				m.deliverAll()
-				m.requireFootprints(post, map[string]int{"h1": 1})
-				sentCount := len(answering.listSent())
-				time.Sleep(time.Hour)
-				require.Len(m.t, answering.listSent(), sentCount, "a retry repeats no message")
-
-				m.eraseDisk(post)
-				require.NoError(m.t, post.log.RequestFirstCatchUp(m.t.Context()))
-				m.deliverAll()
-				require.Len(m.t, post.listIncidents("status=open"), 1, "an incomplete answer delays no later one")
-
-				time.Sleep(time.Hour)
-				answering.setReadError(unreadableKey, nil)
-				if isRestarted {
-					m.restart(answering)
-				}
-				time.Sleep(time.Minute)
-				m.deliverAll()
-				m.requireFootprints(post, map[string]int{"h1": 1, "h2": 1})
-			})
-		})
-	}
 }

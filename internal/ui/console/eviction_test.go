@@ -3,27 +3,23 @@ package console
 import (
 	"fmt"
 	"math/rand/v2"
-	"net/http"
-	"strings"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/geo"
+	"github.com/vuhara/swarmnet/internal/mission/fold"
 	"github.com/vuhara/swarmnet/internal/mission/incident"
-	"github.com/vuhara/swarmnet/internal/protocol/message"
-	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/store"
 )
 
-const indexPagePrefix = "incident/page/"
+const indexPagePrefix = "view/page/"
 
 func newGridFinding(index int, jobID string) client.SurvivorReport {
 	report := newFinding(jobID, []string{"", "", fmt.Sprint("flight-", index/600)}[index%3], 0, float64(1+index%99)/100)
-	*report.Position, report.ImageName = *incident.UnprojectPoint(testOrigin, geo.Point{X: float64(index%150-75) * 80, Y: float64(index/150-5) * 80}), fmt.Sprint("DJI_", index)
+	*report.Position, report.ImageName = *fold.UnprojectPoint(testOrigin, geo.Point{X: float64(index%150-75) * 80, Y: float64(index/150-5) * 80}), fmt.Sprint("DJI_", index)
 	return report
 }
 
@@ -52,83 +48,76 @@ func (p *commandPost) changeFindings(ids []string, seed uint64) {
 	require.NoError(p.t, err)
 }
 
-func requireSameAnswers(t *testing.T, expected, actual *commandPost, ids []string) {
+// requireSameAnswers compares the listings, which use the outlines of the pages, with those derived from every incident.
+func requireSameAnswers(t *testing.T, p *commandPost) {
 	t.Helper()
-	for _, path := range []string{
-		"incidents?limit=600", "incidents?before=900&limit=100", "incidents?status=open&order=probability&group=batch&offset=40&limit=200", "incidents?q=dji_123",
-		"incidents?status=closed", "incidents?status=ended", "incidents?verdict=person", "incidents?batch=h1/flight-2&min_probability=0.8", "incidents?bounds=-500,-500,500,500",
-		"incidents?message_id=" + strings.Join(ids[:300], ","), "incident?id=" + ids[7], "clusters?status=open&group=batch&cell_m=1000",
-	} {
-		response := actual.callEndpoint(http.MethodGet, path, "")
-		require.Equal(t, http.StatusOK, response.Code, path)
-		require.Equal(t, expected.callEndpoint(http.MethodGet, path, "").Body.String(), response.Body.String(), path)
+	all := p.listIncidents("min_probability=0.001") // reads every page
+	for _, query := range []string{"", "status=open&order=probability", "status=open&order=probability&group=batch", "group=batch", "status=closed", "status=ended", "verdict=person", "batch=h1/flight-2", "before=900"} {
+		var expected, actual incident.List
+		p.getJSON("incidents?min_probability=0.001&offset=7&limit=60&"+query, &expected)
+		p.getJSON("incidents?offset=7&limit=60&"+query, &actual)
+		require.NotEmpty(t, actual.Incidents, query)
+		require.Equal(t, expected, actual, query)
 	}
-	require.Equal(t, expected.getAlerts(""), actual.getAlerts(""))
-	require.Equal(t, expected.getMap().Totals, actual.getMap().Totals)
+	var totals incident.Totals
+	ids := map[string]bool{}
+	for _, record := range all {
+		require.False(t, ids[record.ID], "%s is listed twice", record.ID)
+		if ids[record.ID] = true; record.IsOpen() {
+			totals.OpenSurvivorCount++
+			if record.Status == client.ResponseNew && record.Probability >= fold.AlarmProbability {
+				totals.LikelyCount, totals.LikelyCursor = totals.LikelyCount+1, max(totals.LikelyCursor, record.Cursor)
+			}
+		}
+	}
+	actual := p.getMap().Totals
+	actual.UnreviewedCount, actual.AlarmProbability = 0, 0
+	require.Equal(t, totals, actual)
 }
 
-// TestEvictionChangesNoAnswer compares a command post with one whose disk refuses the pages of the index.
-func TestEvictionChangesNoAnswer(t *testing.T) {
+func TestOutlinesOfThePagesChangeNoAnswerAndDamageLosesNoFinding(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		resident, evicting := newHandheld(t, 0, newRoster(firstPost)), newHandheld(t, 0, newRoster(firstPost))
-		resident.applyChange(func() { resident.writeErr, resident.writeErrPrefix = store.ErrFull, indexPagePrefix })
+		p := newHandheld(t, 0, newRoster(firstPost))
 		var ids []string
-		for round, count := range []int{19_000, 21_000, 21_000, 21_000} {
-			for index := len(ids); index < count; index++ {
-				resident.receiveMessage(1, client.ContentTypeSurvivor, newGridFinding(index, fmt.Sprint(index)))
-				ids = append(ids, evicting.receiveMessage(1, client.ContentTypeSurvivor, newGridFinding(index, fmt.Sprint(index))))
-			}
+		for index := range 3000 {
+			ids = append(ids, p.receiveMessage(1, client.ContentTypeSurvivor, newGridFinding(index, fmt.Sprint(index))))
+		}
+		for round, prefix := range []string{"none", indexPagePrefix, "view/outline/"} {
+			p.changeFindings(ids, uint64(3*round))
 			waitUntilIdle()
-			keys := evicting.listKeys(indexPagePrefix)
-			require.NotEmpty(t, keys)
-			switch round {
-			case 2:
-				for _, key := range keys {
-					evicting.applyChange(func() { evicting.records[key] = service.Record{Key: key, Err: store.ErrCorrupt} })
-				}
-			case 3:
-				resident.restartConsole()
-				evicting.restartConsole()
-			}
-			resident.changeFindings(ids[:3000], uint64(round))
-			evicting.changeFindings(ids[:3000], uint64(round))
-			requireSameAnswers(t, resident, evicting, ids)
+			expected := p.listIncidents("")
+			p.setRecordError(prefix, store.ErrCorrupt)
+			p.restartConsole()
+			require.Equal(t, expected, p.listIncidents(""), prefix)
+			requireSameAnswers(t, p)
 		}
-		for _, p := range []*commandPost{resident, evicting} {
-			p.receiveContent(firstPost, message.Content{ContentType: client.ContentTypeInternalPrefix + "catch-up", Body: []byte("open ended")})
-		}
-		time.Sleep(time.Minute)
-		require.Equal(t, resident.listSent(), evicting.listSent())
-
-		oldest := evicting.listIncidents("status=open&before=100&limit=1")[0]
-		evicting.restartConsole() // empties the cache of records
-		openCount := evicting.getAlerts("").OpenSurvivorCount
-		evicting.applyChange(func() { delete(evicting.records, "incident/record/"+oldest.ID) })
-		require.Empty(t, evicting.listIncidents("message_id="+oldest.ID))
+		damaged := p.listIncidents("message_id=" + ids[len(ids)-1])[0]
+		p.restartConsole() // empties the cache of records
+		p.setRecordError("view/finding/"+damaged.ID, store.ErrCorrupt)
+		p.listIncidents("")
 		waitUntilIdle()
-		require.Equal(t, []string{"The incident log lost 1 record to disk damage"}, evicting.getAlerts("").Faults)
-		require.Equal(t, openCount-1, evicting.getAlerts("").OpenSurvivorCount)
+		require.Equal(t, damaged.Sightings, p.listIncidents("message_id=" + damaged.ID)[0].Sightings, "the record is derived again")
 	})
 }
 
-func TestReadErrorFailsAQueryAndKeepsTheEvictedFindings(t *testing.T) {
-	const findingCount = 19_000
+func TestFirstListReadsFewPages(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
+		const findingCount = 20_000
 		p := newHandheld(t, 0, newRoster())
 		p.receiveGrid(findingCount)
-		waitUntilIdle()
-		require.NotEmpty(t, p.listKeys(indexPagePrefix))
-		for _, prefix := range []string{"incident/", "", indexPagePrefix, ""} {
-			p.applyChange(func() { p.readErrPrefix = prefix })
-			list, err := p.log.ListIncidents(t.Context(), incident.Query{Status: incident.StatusOpen, Limit: 1})
-			if prefix == "incident/" {
-				require.ErrorIs(t, err, store.ErrUnreadable)
-				continue
-			}
-			require.NoError(t, err)
+		p.restartConsole()
+		p.getAlerts("")
+		for _, query := range []string{"limit=50", "status=open&order=probability&group=batch&limit=50"} {
+			var list incident.List
+			p.applyChange(func() { p.readCount = 0 })
+			p.getJSON("incidents?"+query, &list)
 			require.Equal(t, findingCount, list.MatchCount)
+			p.applyChange(func() { require.Less(t, p.readCount, 50+5, query) })
 		}
+		p.applyChange(func() { p.readErrPrefix = indexPagePrefix })
+		_, err := p.log.ListIncidents(t.Context(), incident.Query{Limit: 1})
+		require.ErrorIs(t, err, store.ErrUnreadable)
 	})
 }

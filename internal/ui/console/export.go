@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/csv"
+	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
@@ -13,6 +14,7 @@ import (
 	"unicode/utf16"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/mission/fold"
 	"github.com/vuhara/swarmnet/internal/mission/incident"
 	"github.com/vuhara/swarmnet/internal/scan/batch"
 )
@@ -20,65 +22,71 @@ import (
 // exportColumns are the CSV columns and the GeoJSON properties. A nil value is an empty cell or null.
 var exportColumns = []struct {
 	name     string
-	getValue func(*incident.Incident) any
+	getValue func(*fold.Incident) any
 }{
-	{"id", func(i *incident.Incident) any { return i.ID }},
-	{"kind", func(i *incident.Incident) any { return i.Kind }},
-	{"state", func(i *incident.Incident) any { return i.State }},
-	{"latitude", func(i *incident.Incident) any {
+	{"id", func(i *fold.Incident) any { return i.ID }},
+	{"kind", func(i *fold.Incident) any { return i.Kind }},
+	{"state", func(i *fold.Incident) any { return i.State }},
+	{"latitude", func(i *fold.Incident) any {
 		return getIf(i.Position != nil, func() any { return i.Position.Latitude })
 	}},
-	{"longitude", func(i *incident.Incident) any {
+	{"longitude", func(i *fold.Incident) any {
 		return getIf(i.Position != nil, func() any { return i.Position.Longitude })
 	}},
-	{"position_source", func(i *incident.Incident) any { return i.PositionSource }},
-	{"sender", func(i *incident.Incident) any { return i.SenderID.String() }},
-	{"callsign", func(i *incident.Incident) any { return i.Callsign }},
-	{"team", func(i *incident.Incident) any { return i.Team }},
-	{"name", func(i *incident.Incident) any { return i.Name }},
-	{"text", func(i *incident.Incident) any { return i.Text }},
-	{"detection_count", func(i *incident.Incident) any {
-		return getIf(i.Kind == incident.KindSurvivor, func() any { return float64(i.DetectionCount) })
+	{"position_source", func(i *fold.Incident) any { return i.PositionSource }},
+	{"sender", func(i *fold.Incident) any { return i.SenderID.String() }},
+	{"callsign", func(i *fold.Incident) any { return i.Callsign }},
+	{"team", func(i *fold.Incident) any { return i.Team }},
+	{"name", func(i *fold.Incident) any { return i.Name }},
+	{"text", func(i *fold.Incident) any { return i.Text }},
+	{"detection_count", func(i *fold.Incident) any {
+		return getIf(i.Kind == fold.KindSurvivor, func() any { return float64(i.DetectionCount) })
 	}},
-	{"confidence", func(i *incident.Incident) any {
-		return getIf(i.Kind == incident.KindSurvivor, func() any { return i.Confidence })
+	{"confidence", func(i *fold.Incident) any {
+		return getIf(i.Kind == fold.KindSurvivor, func() any { return i.Confidence })
 	}},
-	{"warnings", func(i *incident.Incident) any { return strings.Join(i.Warnings, "; ") }},
-	{"job_id", func(i *incident.Incident) any { return i.JobID }},
-	{"sent_at", func(i *incident.Incident) any { return formatTime(i.SentAt) }},
-	{"received_at", func(i *incident.Incident) any { return formatTime(i.ReceivedAt) }},
-	{"ended_at", func(i *incident.Incident) any { return formatTime(i.EndedAt) }},
-	{"status", func(i *incident.Incident) any { return string(i.Status) }},
-	{"assignee", func(i *incident.Incident) any { return i.Assignee }},
-	{"answers", func(i *incident.Incident) any { return joinAnswers(i.Actions) }},
-	{"acknowledged_at", func(i *incident.Incident) any { return formatTime(findActionTime(i, "")) }},
-	{"assigned_at", func(i *incident.Incident) any { return formatTime(findActionTime(i, client.ResponseAssigned)) }},
-	{"closed_at", func(i *incident.Incident) any {
+	{"warnings", func(i *fold.Incident) any { return strings.Join(i.Warnings, "; ") }},
+	{"job_id", func(i *fold.Incident) any { return i.JobID }},
+	{"sent_at", func(i *fold.Incident) any { return formatTime(i.SentAt) }},
+	{"received_at", func(i *fold.Incident) any { return formatTime(i.ReceivedAt) }},
+	{"ended_at", func(i *fold.Incident) any { return formatTime(i.EndedAt) }},
+	{"status", func(i *fold.Incident) any { return string(i.Status) }},
+	{"assignee", func(i *fold.Incident) any { return i.Assignee }},
+	{"answers", func(i *fold.Incident) any { return joinAnswers(i.Actions) }},
+	{"acknowledged_at", func(i *fold.Incident) any { return formatTime(findActionTime(i, "")) }},
+	{"assigned_at", func(i *fold.Incident) any { return formatTime(findActionTime(i, client.ResponseAssigned)) }},
+	{"closed_at", func(i *fold.Incident) any {
 		return getIf(i.Status == client.ResponseClosed, func() any { return formatTime(findActionTime(i, client.ResponseClosed)) })
 	}},
-	{"uncertainty_m", func(i *incident.Incident) any {
+	{"uncertainty_m", func(i *fold.Incident) any {
 		return getIf(i.Position != nil && i.Position.UncertaintyM > 0, func() any { return i.Position.UncertaintyM })
 	}},
-	{"position_at", func(i *incident.Incident) any { return formatTime(i.PositionAt) }},
-	{"sighting_count", func(i *incident.Incident) any {
-		return getIf(i.Kind == incident.KindSurvivor, func() any { return float64(len(i.Sightings)) })
+	{"position_at", func(i *fold.Incident) any { return formatTime(i.PositionAt) }},
+	{"sighting_count", func(i *fold.Incident) any {
+		return getIf(i.Kind == fold.KindSurvivor, func() any { return float64(len(i.Sightings)) })
 	}},
-	{"probability", func(i *incident.Incident) any {
-		return getIf(i.Kind == incident.KindSurvivor, func() any { return i.Probability })
+	{"probability", func(i *fold.Incident) any {
+		return getIf(i.Kind == fold.KindSurvivor, func() any { return i.Probability })
 	}},
-	{"verdict", func(i *incident.Incident) any { return string(i.Verdict) }},
-	{"handheld", func(i *incident.Incident) any { return i.Handheld }},
-	{"sender_latitude", func(i *incident.Incident) any {
+	{"verdict", func(i *fold.Incident) any { return string(i.Verdict) }},
+	{"handheld", func(i *fold.Incident) any { return i.Handheld }},
+	{"sender_latitude", func(i *fold.Incident) any {
 		return getIf(i.SenderPosition != nil, func() any { return i.SenderPosition.Latitude })
 	}},
-	{"sender_longitude", func(i *incident.Incident) any {
+	{"sender_longitude", func(i *fold.Incident) any {
 		return getIf(i.SenderPosition != nil, func() any { return i.SenderPosition.Longitude })
+	}},
+	{"fields", func(i *fold.Incident) any {
+		return getIf(i.Marker != nil && i.Marker.Fields != nil, func() any { return formatJSON(i.Marker.Fields) })
+	}},
+	{"patients", func(i *fold.Incident) any {
+		return getIf(i.Marker != nil && i.Marker.Patients != nil, func() any { return formatJSON(i.Marker.Patients) })
 	}},
 }
 
 // findActionTime returns the time of the first action with status, or of any status if that is empty. Of the
 // closures it takes the last, because a later action has undone each earlier one.
-func findActionTime(record *incident.Incident, status client.ResponseStatus) (found time.Time) {
+func findActionTime(record *fold.Incident, status client.ResponseStatus) (found time.Time) {
 	for _, taken := range record.Actions {
 		if (status == "" || taken.Status == status) && (found.IsZero() || status == client.ResponseClosed) {
 			found = taken.SentAt
@@ -91,7 +99,12 @@ func formatTime(value time.Time) any {
 	return getIf(!value.IsZero(), func() any { return value.Format(time.RFC3339) })
 }
 
-func joinAnswers(actions []incident.Action) string {
+func formatJSON(value any) string {
+	encoded, _ := json.Marshal(value) // strings always encode
+	return string(encoded)
+}
+
+func joinAnswers(actions []fold.Action) string {
 	var answers []string
 	for _, taken := range actions {
 		if taken.Text != "" {
@@ -156,7 +169,7 @@ func (c *Console) writeIncidentRows(ctx context.Context, writer io.Writer, query
 		row[index] = column.name
 	}
 	_ = table.Write(row) // table.Error reports it
-	err := c.config.Incidents.VisitIncidents(ctx, query, func(records []*incident.Incident) error {
+	err := c.config.Incidents.VisitIncidents(ctx, query, func(records []*fold.Incident) error {
 		for _, record := range records {
 			for index, column := range exportColumns {
 				row[index] = formatCell(column.getValue(record))

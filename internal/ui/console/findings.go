@@ -10,7 +10,7 @@ import (
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
-	"github.com/vuhara/swarmnet/internal/mission/incident"
+	"github.com/vuhara/swarmnet/internal/mission/fold"
 	"github.com/vuhara/swarmnet/internal/protocol/telemetry"
 )
 
@@ -95,7 +95,7 @@ func formatFaults(faults []telemetry.Fault) string {
 	return strings.Join(texts, "; ")
 }
 
-func formatRescuers(count int) string { return incident.FormatCount(count, "rescuer") }
+func formatRescuers(count int) string { return fold.FormatCount(count, "rescuer") }
 
 func (a *analysis) newCoverageWeight(selected coverage, weight float64) func(int) float64 {
 	return func(index int) float64 {
@@ -136,7 +136,7 @@ func (a *analysis) describeCluster(kind string, cluster []weightedPoint) finding
 	for _, member := range located {
 		described.RadiusM = max(described.RadiusM, math.Ceil(member.position.Distance(center)))
 	}
-	described.At, described.Position, described.benefit = new(incident.RoundPoint(center)), incident.UnprojectPoint(a.roster.Origin, center), totalWeight
+	described.At, described.Position, described.benefit = new(fold.RoundPoint(center)), fold.UnprojectPoint(a.roster.Origin, center), totalWeight
 	return described
 }
 
@@ -247,7 +247,7 @@ func (a *analysis) listUnlocated() (findings []finding) {
 	}
 	addFinding := func(kind string, ids []mesh.NodeID, noun, predicate string) {
 		if len(ids) > 0 {
-			findings = append(findings, finding{Kind: kind, Text: incident.FormatCount(len(ids), noun) + predicate, Names: a.formatNames(ids)})
+			findings = append(findings, finding{Kind: kind, Text: fold.FormatCount(len(ids), noun) + predicate, Names: a.formatNames(ids)})
 		}
 	}
 	addFinding("gap", lostRescuers, "rescuer", " out of contact, with no known position")

@@ -4,11 +4,9 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"maps"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -19,10 +17,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/tidwall/btree"
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/mission/fold"
 	"github.com/vuhara/swarmnet/internal/mission/incident"
 	"github.com/vuhara/swarmnet/internal/mission/roster"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
@@ -42,7 +42,6 @@ var (
 // commandPost implements every dependency of a Console and its incident log. It is h0, unless self says
 // otherwise; h1 and h2 are team north, h3 and h4 team south.
 type commandPost struct {
-	ownReport service.PositionReport // for the stamper
 	*http.ServeMux
 	t           testing.TB
 	self        mesh.NodeID
@@ -54,27 +53,31 @@ type commandPost struct {
 	contract    *apitest.Contract
 	laterRoster atomic.Pointer[roster.Roster] // replaces roster while the log runs
 
-	readDelay, sendDelay time.Duration // of each call of ReadRecords and SendMessage
+	network *mission // nil for a handheld without one
 
-	mutex              sync.Mutex // guards the remaining fields, which the log's goroutine reads
-	roster             *roster.Roster
-	inbox              []message.Delivery
-	deletedCursor      uint64 // the inbox no longer has the entries up to it
-	acknowledged       uint64
-	outbox             []message.Status
-	deletedSequence    uint64 // the outbox no longer lists the messages up to it
-	incarnation        mesh.Incarnation
-	clockOffset        time.Duration
-	stamper            *service.Stamper // nil sends each body as it is
-	records            map[string]service.Record
-	freeBytes          int64 // zero means 1 GiB
-	writeErr           error
-	writeErrPrefix     string // of the keys to which writeErr applies
-	readErrPrefix      string // if set, reads of the keys with it fail with store.ErrUnreadable
-	isSyncStalled      bool   // a new message stays pending, and its request times out
-	maxBodyBytes       int    // if set, the disk refuses a larger message
-	positions          []service.PositionReport
-	onSent, onReceived func()
+	mutex           sync.Mutex // guards the remaining fields, which the log's goroutine reads
+	roster          *roster.Roster
+	inbox           []message.Delivery
+	deletedCursor   uint64 // the inbox no longer has the entries up to it
+	acknowledged    uint64
+	outbox          []message.Status
+	deletedSequence uint64 // the outbox no longer lists the messages up to it
+	incarnation     mesh.Incarnation
+	clockOffset     time.Duration
+	hasStreams      bool // its messages have different IDs by person and channel
+	process         *process
+	runCount        mesh.Incarnation
+	ready           []func() // run before the mutex is released
+	counters        mesh.Counters
+	readCount       int
+	records         *btree.Map[string, service.Record]
+	writeErr        error
+	readErrPrefix   string // if set, reads of the keys with it fail with store.ErrUnreadable
+	isSyncStalled   bool   // a new message stays pending, and its request times out
+	maxBodyBytes    int    // if set, the disk refuses a larger message
+	positions       []service.PositionReport
+	ownPhones       []service.PositionReport
+	ownPosition     *client.Position
 }
 
 // The indexes of two further command posts.
@@ -92,7 +95,7 @@ func newRoster(otherPosts ...int) *roster.Roster {
 }
 
 func newHandheld(t testing.TB, index int, roster *roster.Roster) *commandPost {
-	p := &commandPost{t: t, self: mesh.HandheldID(index), roster: roster, incarnation: 1, records: map[string]service.Record{}, onSent: func() {}, onReceived: func() {}}
+	p := &commandPost{t: t, self: mesh.HandheldID(index), roster: roster, incarnation: 1, records: newRecords(), counters: mesh.Counters{}}
 	p.startConsole(false)
 	t.Cleanup(func() { p.stop() })
 	return p
@@ -107,6 +110,7 @@ func newCommandPost(t *testing.T, hasControls bool) *commandPost {
 }
 
 func (p *commandPost) startConsole(hasControls bool) {
+	p.applyChange(p.startProcess)
 	p.ServeMux, p.patterns, p.log = http.NewServeMux(), nil, incident.New(p, slog.New(slog.DiscardHandler))
 	config := Config{Loop: p, Handheld: p, Attachments: p, Telemetry: p, Incidents: p.log}
 	if hasControls {
@@ -116,7 +120,12 @@ func (p *commandPost) startConsole(hasControls bool) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var tasks sync.WaitGroup
 	tasks.Go(func() { config.Incidents.Run(ctx) })
-	p.stop = func() { cancel(); tasks.Wait() }
+	started := p.process
+	p.stop = func() {
+		cancel()
+		tasks.Wait()
+		p.applyChange(func() { started.isStopped = true })
+	}
 }
 
 // restartConsole loses the changes that the log has not written.
@@ -127,7 +136,12 @@ func (p *commandPost) restartConsole() {
 
 func (p *commandPost) lockState() (unlock func()) {
 	p.mutex.Lock()
-	return p.mutex.Unlock
+	return func() {
+		defer p.mutex.Unlock()
+		for ; len(p.ready) > 0; p.ready = p.ready[1:] {
+			p.ready[0]()
+		}
+	}
 }
 
 func (p *commandPost) applyChange(change func()) {
@@ -153,18 +167,6 @@ func (p *commandPost) deleteInbox() {
 
 func (p *commandPost) Call(_ context.Context, function func()) error {
 	function()
-	return nil
-}
-
-func (p *commandPost) ObserveMessages(_ context.Context, onSent, onReceived func()) error {
-	defer p.lockState()()
-	p.onSent, p.onReceived = onSent, onReceived
-	return nil
-}
-
-func (p *commandPost) AcknowledgeLog(_ context.Context, cursor uint64) error {
-	defer p.lockState()()
-	p.acknowledged = cursor
 	return nil
 }
 
@@ -194,39 +196,6 @@ func (p *commandPost) listSent() []message.Status {
 	return slices.Clone(p.outbox)
 }
 
-func (p *commandPost) SendMessage(_ context.Context, request message.Request) (message.Status, error) {
-	time.Sleep(p.sendDelay)
-	defer p.lockState()()
-	for _, sent := range p.outbox {
-		if sent.IdempotencyKey != "" && sent.IdempotencyKey == request.IdempotencyKey {
-			return message.Status{}, message.ErrKeyConflict
-		}
-	}
-	if p.maxBodyBytes > 0 && len(request.Body) > p.maxBodyBytes {
-		return message.Status{}, message.ErrOutboxFull
-	}
-	id := message.ID{Sender: mesh.Peer{ID: p.self, Incarnation: p.incarnation}, Sequence: uint64(len(p.outbox) + 1)}
-	sent := message.Status{ID: id, Request: request, SentAt: testTime.Add(time.Duration(len(p.outbox))*time.Minute + p.clockOffset), State: message.Queued, Audience: request.Recipients}
-	for _, contact := range p.GetRoster().Contacts {
-		if request.Channel == message.AllHands && (contact.ID != p.self || request.IncludesSender) {
-			sent.Audience = append(sent.Audience, contact.ID)
-		}
-	}
-	if _, err := message.ParseID(request.Address); err != nil && p.stamper != nil {
-		sent.Body = p.stamper.StampBody(request, p.GetRoster(), p.roster.GetPhone(p.self, request.SenderPhone), p.ownReport, sent.SentAt)
-		if request.ContentType == client.ContentTypeMayday {
-			p.stamper.RecordMayday(request.SenderPhone, id)
-		}
-	}
-	p.outbox = append(p.outbox, sent)
-	p.onSent()
-	if p.isSyncStalled {
-		p.outbox[id.Sequence-1].State = message.Pending
-		return message.Status{}, store.ErrFull
-	}
-	return p.outbox[id.Sequence-1], nil
-}
-
 func (p *commandPost) ListPositions(context.Context) ([]service.PositionReport, error) {
 	defer p.lockState()()
 	return p.positions, nil
@@ -241,72 +210,12 @@ func (p *commandPost) ListAddressees(delivery message.Delivery) (callsigns []str
 	return callsigns
 }
 
-func (p *commandPost) ReadRecords(_ context.Context, keys []string) (records []service.Record, _ error) {
-	time.Sleep(p.readDelay)
-	defer p.lockState()()
-	for _, key := range keys {
-		record, isFound := p.records[key]
-		if !isFound {
-			record = service.Record{Key: key, Err: store.ErrNotFound}
-		}
-		if p.readErrPrefix != "" && strings.HasPrefix(key, p.readErrPrefix) {
-			record = service.Record{Key: key, Err: store.ErrUnreadable}
-		}
-		records = append(records, record)
-	}
-	return records, nil
-}
-
-func (p *commandPost) listKeys(prefix string) []string {
-	defer p.lockState()()
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(p.records)), func(key string) bool { return !strings.HasPrefix(key, prefix) })
-}
-
-func (p *commandPost) VisitRecords(ctx context.Context, prefix string, visit func(service.Record) error) error {
-	records, err := p.ReadRecords(ctx, p.listKeys(prefix))
-	for index := 0; index < len(records) && err == nil; index++ {
-		if errors.Is(records[index].Err, store.ErrUnreadable) { // as store.Store.Read, without a key
-			return visit(service.Record{Err: records[index].Err})
-		}
-		err = visit(records[index])
-	}
-	return err
-}
-
-func (p *commandPost) WriteRecords(_ context.Context, operations []store.Operation) error {
-	defer p.lockState()()
-	if p.writeErr != nil && slices.ContainsFunc(operations, func(operation store.Operation) bool {
-		return !operation.Delete && strings.HasPrefix(operation.Key, p.writeErrPrefix)
-	}) {
-		return p.writeErr
-	}
-	for _, operation := range operations {
-		p.records[operation.Key] = service.Record{Key: operation.Key, Value: operation.Value}
-		if operation.Delete {
-			delete(p.records, operation.Key)
-		}
-	}
-	return nil
-}
-
 func (p *commandPost) GetAttachment(_ context.Context, reference string, _ int, _ time.Duration) ([]byte, error) {
 	return []byte("JPEG of " + reference), nil
 }
 
-func (p *commandPost) GetUnusedBytes(context.Context) (int64, error) {
-	defer p.lockState()()
-	return cmp.Or(p.freeBytes, 1<<30), nil
-}
-
 func (p *commandPost) PostRecords(operations []store.Operation) {
 	_ = p.WriteRecords(context.Background(), operations)
-}
-
-func (p *commandPost) SetHistory(history service.History) {
-	defer p.lockState()()
-	if p.stamper != nil {
-		p.stamper.History = history
-	}
 }
 
 func (p *commandPost) GetRoster() *roster.Roster {
@@ -314,7 +223,6 @@ func (p *commandPost) GetRoster() *roster.Roster {
 }
 
 func (p *commandPost) GetRevokedPairingID(string) string { return "" }
-func (p *commandPost) RegisterLog(context.Context) error { return nil }
 func (p *commandPost) GetContact() roster.Contact        { return p.GetRoster().GetContact(p.self) }
 func (p *commandPost) Watch()                            { p.watchCount++ }
 func (p *commandPost) GetPicture() telemetry.Picture     { return telemetry.Picture{} }
@@ -342,7 +250,10 @@ func (p *commandPost) addDelivery(delivery message.Delivery) {
 	defer p.lockState()()
 	delivery.Cursor = uint64(len(p.inbox) + 1)
 	p.inbox = append(p.inbox, delivery)
-	p.onReceived()
+	if !p.process.isStopped {
+		p.process.replica.Receive(delivery)
+		p.process.onReceived()
+	}
 }
 
 // receiveContent returns the ID of the message.
@@ -371,13 +282,13 @@ func (p *commandPost) getJSON(path string, target any) {
 	require.NoError(p.t, json.Unmarshal(p.callEndpoint(http.MethodGet, path, "").Body.Bytes(), target))
 }
 
-func (p *commandPost) listIncidents(query string) []*incident.Incident {
+func (p *commandPost) listIncidents(query string) []*fold.Incident {
 	var list incident.List
 	p.getJSON("incidents?"+query, &list)
 	return list.Incidents
 }
 
-func summarizeIncidents(records []*incident.Incident) (summaries []string) {
+func summarizeIncidents(records []*fold.Incident) (summaries []string) {
 	for _, record := range records {
 		summaries = append(summaries, strings.Join(strings.Fields(fmt.Sprintln(record.Kind, record.Callsign, record.State, record.Status, record.Assignee, record.Text)), " "))
 	}

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/mission/fold"
 	"github.com/vuhara/swarmnet/internal/mission/incident"
 )
 
@@ -66,7 +67,7 @@ func (w *featureWriter) close() error {
 // writeIncidentFeatures writes one feature for each incident.
 func (c *Console) writeIncidentFeatures(ctx context.Context, writer io.Writer, query incident.Query) error {
 	features := newFeatureWriter(writer)
-	err := c.config.Incidents.VisitIncidents(ctx, query, func(records []*incident.Incident) error {
+	err := c.config.Incidents.VisitIncidents(ctx, query, func(records []*fold.Incident) error {
 		for _, record := range records {
 			properties := map[string]any{}
 			for _, column := range exportColumns {
@@ -82,7 +83,7 @@ func (c *Console) writeIncidentFeatures(ctx context.Context, writer io.Writer, q
 // writeSearchFeatures writes one feature for each distinct person of the matching incidents, and for each footprint.
 func (c *Console) writeSearchFeatures(ctx context.Context, writer io.Writer, query incident.Query) error {
 	features := newFeatureWriter(writer)
-	peopleErr := c.config.Incidents.VisitIncidents(ctx, query, func(records []*incident.Incident) error {
+	peopleErr := c.config.Incidents.VisitIncidents(ctx, query, func(records []*fold.Incident) error {
 		for _, record := range records {
 			for index, person := range record.ListPeople() {
 				features.writePerson(fmt.Sprint(record.ID, "/", index), record, person)
@@ -91,7 +92,7 @@ func (c *Console) writeSearchFeatures(ctx context.Context, writer io.Writer, que
 		return features.err
 	})
 	footprintCount := 0
-	footprintErr := c.config.Incidents.VisitFootprints(ctx, func(sender incident.Sender, scan client.CoveredScan) {
+	footprintErr := c.config.Incidents.VisitFootprints(ctx, func(sender fold.Sender, scan client.CoveredScan) {
 		footprintCount++
 		features.writeFeature(fmt.Sprint("footprint/", footprintCount), newPolygonGeometry(scan.Footprint), map[string]any{
 			"kind": "footprint", "callsign": sender.Callsign, "job_id": scan.JobID, "image_name": scan.ImageName,
@@ -102,7 +103,7 @@ func (c *Console) writeSearchFeatures(ctx context.Context, writer io.Writer, que
 }
 
 // writePerson uses the position of the camera or the sender for a person without a ground position.
-func (w *featureWriter) writePerson(id string, record *incident.Incident, person incident.DistinctPerson) {
+func (w *featureWriter) writePerson(id string, record *fold.Incident, person fold.DistinctPerson) {
 	seen, position, source := person.Detections[0].Sighting, person.Position, client.PositionSourceGround
 	if position == nil {
 		position, source = seen.Position, seen.PositionSource

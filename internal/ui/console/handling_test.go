@@ -3,10 +3,13 @@ package console
 import (
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/mission/event"
+	"github.com/vuhara/swarmnet/internal/mission/fold"
 	"github.com/vuhara/swarmnet/internal/mission/incident"
 	"github.com/vuhara/swarmnet/internal/mission/roster"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
@@ -28,7 +31,7 @@ func (p *commandPost) getAlerts(phone string) incident.Alerts {
 
 func TestAssigneeIsToldOfAMovementAndOfTheEnd(t *testing.T) {
 	p, assignee := newCommandPost(t, false), newHandheld(t, 3, newRoster())
-	awaitBriefing := func(sentCount int) *incident.Briefing {
+	awaitBriefing := func(sentCount int) *fold.Briefing {
 		p.waitUntil("the command post sends the update", func() bool { return len(p.listSent()) == sentCount })
 		deliverSent(p, assignee)
 		return assignee.getAlerts("").Answered[0].Briefing
@@ -40,16 +43,19 @@ func TestAssigneeIsToldOfAMovementAndOfTheEnd(t *testing.T) {
 	p.receiveMessage(1, client.ContentTypeMayday, client.Mayday{Position: getPositionEast(200, 0)})
 	require.Equal(t, getPositionEast(200, 0), awaitBriefing(2).Position)
 	require.Equal(t, client.ResponseNew, p.listIncidents("")[0].Status, "an update acknowledges nothing")
-	p.setPosition(1, 500)
+	sender := newHandheld(t, 1, newRoster())
+	sender.applyChange(func() { sender.clockOffset = time.Hour })
+	sender.sendMessage(0, event.ContentTypePosition, event.Position{Position: getPositionEast(500, 0)})
+	deliverSent(sender, p)
 	require.Equal(t, getPositionEast(500, 0), awaitBriefing(3).SenderPosition)
 	p.receiveMessage(1, client.ContentTypeMayday, client.Mayday{Cancel: true})
-	require.Equal(t, incident.StateCancelled, awaitBriefing(4).EndState)
+	require.Equal(t, fold.StateCancelled, awaitBriefing(4).EndState)
 
 	reportID := p.receiveMessage(1, client.ContentTypeSurvivor, newFinding("j", "", 0, 0.9))
 	require.Equal(t, http.StatusOK, p.sendResponse(incident.ResponseRequest{Incident: reportID, Status: client.ResponseAssigned, Assignee: new("h3")}))
 	p.receiveMessage(1, client.ContentTypeSurvivor, client.SurvivorReport{JobID: "j", IsWithdrawn: true})
 	p.restartConsole()
-	require.Equal(t, incident.StateWithdrawn, awaitBriefing(6).EndState)
+	require.Equal(t, fold.StateWithdrawn, awaitBriefing(6).EndState)
 	require.Len(t, assignee.getAlerts("").Answered, 2)
 	p.deleteInbox()
 	require.Len(t, p.listSent(), 6)

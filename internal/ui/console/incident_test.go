@@ -12,6 +12,7 @@ import (
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/mission/fold"
 	"github.com/vuhara/swarmnet/internal/mission/incident"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/service"
@@ -19,7 +20,7 @@ import (
 )
 
 func getPositionEast(eastM, uncertaintyM float64) *client.Position {
-	position := incident.UnprojectPoint(testOrigin, geo.Point{X: eastM})
+	position := fold.UnprojectPoint(testOrigin, geo.Point{X: eastM})
 	position.UncertaintyM = uncertaintyM
 	return position
 }
@@ -88,30 +89,29 @@ func TestMaydayWithoutAPositionGetsTheLastKnownOneWithItsTime(t *testing.T) {
 		p.positions = []service.PositionReport{{Contact: p.GetRoster().Contacts[1], Position: getPositionEast(70, 0), Age: time.Hour}}
 	})
 	p.receiveMessage(1, client.ContentTypeMayday, client.Mayday{})
-	for _, record := range []*incident.Incident{p.getMap().Pinned[0], p.listIncidents("")[0]} {
+	for _, record := range []*fold.Incident{p.getMap().Pinned[0], p.listIncidents("")[0]} {
 		require.Equal(t, &point{X: 70}, record.At)
-		require.Equal(t, incident.PositionSourceLastKnown, record.PositionSource)
+		require.Equal(t, fold.PositionSourceLastKnown, record.PositionSource)
 		require.WithinDuration(t, time.Now().Add(-time.Hour), record.PositionAt, time.Minute)
 	}
 }
 
 func TestMaydayOfAPhoneWithoutAFixPrefersItsLastPositionToTheHandhelds(t *testing.T) {
-	p := newCommandPost(t, false)
-	p.applyChange(func() {
-		p.positions = []service.PositionReport{{Contact: p.GetRoster().Contacts[1], Position: getPositionEast(10, 0)}}
+	runMission(t, func(m *mission) {
+		post, sender := m.nodes[0], m.nodes[1]
+		m.send(sender, "Ana", client.Mayday{Position: getPositionEast(10, 0), PositionSource: client.PositionSourcePairedHandheld}, allHands)
+		for _, step := range []struct {
+			age      time.Duration
+			expected []any
+		}{{3 * time.Minute, []any{&point{X: 10}, client.PositionSourcePairedHandheld}}, {time.Minute, []any{&point{X: 90}, fold.PositionSourceLastKnown}}} {
+			sender.applyChange(func() {
+				sender.ownPhones = []service.PositionReport{{Contact: sender.GetRoster().GetPhone(sender.self, "Ana"), Position: getPositionEast(90, 0), Age: step.age}}
+			})
+			m.deliverAll()
+			record := post.getMap().Pinned[0]
+			require.Equal(m.t, step.expected, []any{record.At, record.PositionSource})
+		}
 	})
-	body, err := json.Marshal(client.Mayday{Position: getPositionEast(10, 0), PositionSource: client.PositionSourcePairedHandheld})
-	require.NoError(t, err)
-	p.receiveContent(1, message.Content{ContentType: client.ContentTypeMayday, SenderPhone: "Ana", Body: body})
-	record := p.getMap().Pinned[0]
-	require.Equal(t, []any{&point{X: 10}, client.PositionSourcePairedHandheld}, []any{record.At, record.PositionSource})
-
-	p.applyChange(func() {
-		p.positions = append(p.positions, service.PositionReport{Contact: p.GetRoster().GetPhone(mesh.HandheldID(1), "Ana"), Position: getPositionEast(90, 0), Age: time.Minute})
-	})
-	p.waitUntil("the mayday moves", func() bool { return p.getMap().Pinned[0].At.X != 10 })
-	record = p.getMap().Pinned[0]
-	require.Equal(t, []any{&point{X: 90}, incident.PositionSourceLastKnown}, []any{record.At, record.PositionSource})
 }
 
 // A spreadsheet whose list separator is the semicolon starts a cell there.
@@ -148,7 +148,7 @@ func TestInvalidResponsesChangeNothing(t *testing.T) {
 	p.receiveMessage(1, client.ContentTypeMarker, client.Marker{UID: "a"})
 	p.receiveMessage(2, client.ContentTypeResponse, client.Response{MessageIDs: []string{id}, Status: client.ResponseClosed})
 	for request, expectedCode := range map[incident.ResponseRequest]int{
-		{Incident: id, Status: client.ResponseNew}:                               http.StatusBadRequest,
+		{Incident: id, Status: "open"}:                                           http.StatusBadRequest,
 		{Incident: id, Status: client.ResponseAssigned}:                          http.StatusBadRequest,
 		{Incident: id, Status: client.ResponseAssigned, Assignee: new("nobody")}: http.StatusUnprocessableEntity,
 		{Incident: "marker-a", Status: client.ResponseClosed}:                    http.StatusBadRequest,
@@ -274,12 +274,13 @@ func TestRecordsOfTheFirstFormatAreMigrated(t *testing.T) {
 		{Key: "console/incident/" + reportID, Value: []byte(`{"id":"` + reportID + `","kind":"survivor","state":"active","sender":"h2","callsign":"h2","job_id":"j","detection_count":2,"has_thumbnail":true,` + times + `,"cursor":2}`)},
 		{Key: "console/thumbnail/" + reportID, Value: []byte("JPEG")},
 	})
+	p.deletedCursor = 2
 	for range 2 {
 		p.restartConsole()
 		require.Equal(t, []string{"survivor h2 active new", "mayday h1 active new trapped"}, summarizeIncidents(p.listIncidents("")))
 		require.Equal(t, "JPEG", p.callEndpoint(http.MethodGet, "thumbnail?incident="+reportID, "").Body.String())
 	}
-	require.Equal(t, []string{"console/picture/" + reportID}, p.listKeys("console/"))
+	p.waitUntil("the old records are deleted", func() bool { return p.listKeys("console/") == nil })
 	p.receiveMessage(1, client.ContentTypeMayday, client.Mayday{Cancel: true})
 	p.receiveMessage(2, client.ContentTypeSurvivor, client.SurvivorReport{JobID: "j", IsWithdrawn: true})
 	require.Len(t, p.listIncidents("status=ended"), 2)

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/vuhara/swarmnet/internal/mission/fold"
 	"github.com/vuhara/swarmnet/internal/mission/incident"
 	"github.com/vuhara/swarmnet/internal/mission/roster"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
@@ -81,11 +82,11 @@ func (c *Console) listIncidents(request *http.Request) (incident.List, error) {
 	return c.config.Incidents.ListIncidents(request.Context(), query)
 }
 
-func (c *Console) getIncident(request *http.Request) (*incident.Incident, error) {
+func (c *Console) getIncident(request *http.Request) (*fold.Incident, error) {
 	return c.config.Incidents.GetIncident(request.Context(), "", request.URL.Query().Get("id"))
 }
 
-func (c *Console) respondToIncident(request *http.Request) (*incident.Incident, error) {
+func (c *Console) respondToIncident(request *http.Request) (*fold.Incident, error) {
 	posted, err := readRequest[incident.ResponseRequest](request)
 	if err != nil {
 		return nil, err
@@ -103,7 +104,7 @@ func (c *Console) closeBatch(request *http.Request) (map[string]int, error) {
 }
 
 func (c *Console) serveCatchUp(writer http.ResponseWriter, request *http.Request) error {
-	err := c.config.Incidents.RequestCatchUp(request.Context(), request.Header.Get("Idempotency-Key"))
+	err := c.config.Incidents.RequestCatchUp(request.Context())
 	if err == nil {
 		writer.WriteHeader(http.StatusAccepted)
 	}
@@ -158,7 +159,7 @@ func (c *Console) writePicture(writer http.ResponseWriter, request *http.Request
 	if attachment != "" {
 		picture, err = c.config.Attachments.GetAttachment(request.Context(), attachment, 0, attachmentTimeout)
 	} else {
-		picture, err = c.config.Incidents.ReadPicture(request.Context(), pictureID)
+		picture, err = c.config.Incidents.ReadPicture(request.Context(), "", pictureID)
 	}
 	if err == nil {
 		httpserver.WriteBody(writer, http.StatusOK, "image/jpeg", picture)

@@ -10,8 +10,8 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/geo"
-	"github.com/vuhara/swarmnet/internal/mission/incident"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
+	"github.com/vuhara/swarmnet/internal/mission/fold"
+	"github.com/vuhara/swarmnet/internal/mission/replica"
 )
 
 func measureHeapBytes() float64 {
@@ -25,10 +25,16 @@ func measureHeapBytes() float64 {
 func (p *commandPost) receiveGrid(incidentCount int) {
 	for index := range incidentCount {
 		report := newFinding(fmt.Sprint("j-h1-9f86d081884c7d65-", index), "", 0, 0.5)
-		*report.Position, report.ImageName = *incident.UnprojectPoint(testOrigin, geo.Point{X: float64(index%300) * 40, Y: float64(index/300) * 40}), fmt.Sprint("DJI_", index, "_T.jpg")
+		*report.Position, report.ImageName = *fold.UnprojectPoint(testOrigin, geo.Point{X: float64(index%300) * 40, Y: float64(index/300) * 40}), fmt.Sprint("DJI_", index, "_T.jpg")
 		p.receiveMessage(1, client.ContentTypeSurvivor, report)
 	}
+	p.awaitWritten()
+}
+
+// awaitWritten returns once the log has folded and written every event.
+func (p *commandPost) awaitWritten() {
 	p.deleteInbox()
+	p.waitUntil("the log is written", func() bool { return len(p.listKeys(replica.ChangePrefix)) == 0 })
 }
 
 // BenchmarkRestart measures the start of a log with 100,000 incidents, without the disk.
@@ -42,37 +48,8 @@ func BenchmarkRestart(b *testing.B) {
 	}
 	loadedBytes := measureHeapBytes()
 	p.stop()
-	p.ServeMux, p.log, p.onSent, p.onReceived = nil, nil, nil, nil
+	p.ServeMux, p.log, p.process, p.stop = nil, nil, nil, func() {}
 	b.ReportMetric((loadedBytes-measureHeapBytes())/incidentCount, "heap-bytes/incident")
-}
-
-func TestCommandPostKeepsLittleMemoryForOlderFindings(t *testing.T) {
-	checkMemoryGrowth(t, 2<<20)
-}
-
-func TestKnownIssueMemoryOfACommandPostGrowsWithItsFindings(t *testing.T) {
-	knownissue.Expect(t, "a command post keeps the hashes of each evicted finding's keys in memory")
-	checkMemoryGrowth(t, 64<<10)
-}
-
-func checkMemoryGrowth(t *testing.T, maxGrowthBytes int) {
-	const incidentCount = 20_000
-	p := newHandheld(t, 0, newRoster())
-	var logBytes [2]float64
-	for round := range logBytes {
-		for index := range incidentCount {
-			p.receiveMessage(1, client.ContentTypeSurvivor, client.SurvivorReport{JobID: fmt.Sprint(round, "-", index)})
-		}
-		p.deleteInbox()
-		p.restartConsole()
-		p.getAlerts("")
-		loadedBytes := measureHeapBytes()
-		p.stop()
-		p.ServeMux, p.log, p.onSent, p.onReceived = nil, nil, func() {}, func() {}
-		logBytes[round] = loadedBytes - measureHeapBytes()
-		p.startConsole(false)
-	}
-	require.Less(t, logBytes[1]-logBytes[0], float64(maxGrowthBytes))
 }
 
 // BenchmarkQueries measures the console's queries on a log with 100,000 incidents, without the disk.

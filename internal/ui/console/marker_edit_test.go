@@ -28,7 +28,7 @@ func (m *mission) sendMarkerEdit(edit markerEdit) {
 func (m *mission) requireTextNotStored(p *commandPost, text string) {
 	m.t.Helper()
 	defer p.lockState()()
-	for _, record := range p.records {
+	for _, record := range p.records.Values() {
 		require.NotContains(m.t, string(record.Value), text)
 	}
 }
@@ -67,7 +67,6 @@ func TestCatchUpGivesAPostTheLatestMarkerEditThatWentToIt(t *testing.T) {
 					}
 					post := m.nodes[0]
 					m.eraseDisk(post)
-					require.NoError(m.t, post.log.RequestFirstCatchUp(m.t.Context()))
 					m.deliverAll()
 					require.Equal(m.t, test.expected, summarizeIncidents(post.listIncidents("status=open")))
 					m.requireTextNotStored(post, "morphine")
@@ -117,7 +116,6 @@ func TestPostGetsItsMarkerBackAfterALargeEnrollment(t *testing.T) {
 			m.nodes[index].laterRoster.Store(m.buildRoster())
 		}
 		m.eraseDisk(post)
-		require.NoError(m.t, post.log.RequestFirstCatchUp(m.t.Context()))
 		m.deliverAll()
 		require.Len(m.t, post.listIncidents("status=open"), 1)
 	})

@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,6 +14,7 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/mission/fold"
 	"github.com/vuhara/swarmnet/internal/mission/incident"
 	"github.com/vuhara/swarmnet/internal/mission/roster"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
@@ -29,6 +32,10 @@ type mission struct {
 	erasedIDs   map[mesh.NodeID]bool
 	erasedSent  []message.Status // they are on the drones
 	isDelivered map[deliveryKey]bool
+	// radio is nil while no handheld has a link. It is replaced and never modified.
+	radio atomic.Pointer[radio]
+	// checkDatagram, if it is set, sees each datagram that arrives, and reports whether it is lost instead.
+	checkDatagram func(origin, destination mesh.NodeID, payload []byte) (isLost bool)
 }
 
 type deliveryKey struct {
@@ -61,6 +68,7 @@ func newMission(t *testing.T) *mission {
 func (m *mission) startNode(id mesh.NodeID) *commandPost {
 	p := newHandheld(m.t, id.Index(), m.buildRoster())
 	m.nodes[id.Index()] = p
+	p.applyChange(func() { p.network = m })
 	m.restart(p)
 	return p
 }
@@ -83,19 +91,59 @@ func waitUntilIdle() {
 // restart keeps the disk of p, and gives it a new incarnation.
 func (m *mission) restart(p *commandPost) {
 	p.stop()
-	maydayIDs := map[string][]string{}
-	if p.stamper != nil {
-		maydayIDs = p.stamper.MaydayIDs
-	}
-	p.incarnation, p.stamper = p.incarnation+1, &service.Stamper{MaydayIDs: maydayIDs}
+	p.applyChange(func() { p.incarnation++ })
 	p.startConsole(false)
 	synctest.Wait()
+}
+
+// radio says which handhelds reach each other by datagrams.
+type radio struct {
+	nodes map[mesh.NodeID]*commandPost
+	sides map[mesh.NodeID]int
+}
+
+// connect gives links to the handhelds of sides, and to no other. Each reaches those of its side.
+func (m *mission) connect(sides ...[]*commandPost) {
+	connected := &radio{map[mesh.NodeID]*commandPost{}, map[mesh.NodeID]int{}}
+	for index, side := range sides {
+		for _, p := range side {
+			connected.nodes[p.self], connected.sides[p.self] = p, index
+		}
+	}
+	m.radio.Store(connected)
+}
+
+func (m *mission) hasLink(id mesh.NodeID) bool {
+	connected := m.radio.Load()
+	return connected != nil && connected.nodes[id] != nil
+}
+
+func (m *mission) canReach(origin, destination mesh.NodeID) bool {
+	connected := m.radio.Load()
+	return connected != nil && connected.nodes[origin] != nil && connected.nodes[destination] != nil && connected.sides[origin] == connected.sides[destination]
+}
+
+func (m *mission) sendDatagram(origin mesh.Peer, destination mesh.NodeID, payload []byte) bool {
+	connected := m.radio.Load()
+	if !m.canReach(origin.ID, destination) {
+		return false
+	}
+	time.AfterFunc(5*time.Millisecond, func() {
+		if p := connected.nodes[destination]; p != nil && (m.checkDatagram == nil || !m.checkDatagram(origin.ID, destination, payload)) {
+			p.applyChange(func() {
+				if !p.process.isStopped {
+					p.process.handler(origin, payload)
+				}
+			})
+		}
+	})
+	return true
 }
 
 func (m *mission) eraseDisk(p *commandPost) {
 	p.stop()
 	m.erasedSent, m.erasedIDs[p.self] = append(m.erasedSent, p.outbox...), true
-	p.inbox, p.outbox, p.records, p.stamper, p.acknowledged = nil, nil, map[string]service.Record{}, nil, 0
+	p.inbox, p.outbox, p.records, p.acknowledged = nil, nil, newRecords(), 0
 	m.restart(p)
 }
 
@@ -211,30 +259,77 @@ func (m *mission) deliver(sent message.Status, recipient *commandPost) {
 	recipient.addDelivery(convertToDelivery(sent))
 }
 
-// deliverAll returns once the handhelds other than absent have exchanged all their messages.
-func (m *mission) deliverAll(absent ...*commandPost) {
-	for round := 0; ; round++ {
-		require.Less(m.t, round, 20, "the handhelds keep sending")
-		waitUntilIdle()
-		streams := slices.DeleteFunc(m.listStreams(), func(pending stream) bool {
-			return slices.Contains(absent, pending.recipient) || slices.Contains(absent, m.nodes[pending.messages[0].ID.Sender.ID.Index()])
-		})
-		if len(streams) == 0 {
-			return
-		}
-		for _, pending := range streams {
+// deliverMessages gives the handhelds that can reach each other all their messages, and reports whether there were any.
+func (m *mission) deliverMessages() (hasDelivered bool) {
+	for _, pending := range m.listStreams() {
+		if sender := pending.messages[0].ID.Sender.ID; m.canReach(sender, pending.recipient.self) {
 			for _, sent := range pending.messages {
 				m.deliver(sent, pending.recipient)
 			}
+			hasDelivered = true
+		}
+	}
+	return hasDelivered
+}
+
+func (m *mission) countEvents() (count uint64) {
+	for _, p := range m.nodes {
+		p.applyChange(func() { count += p.counters["mission_events"] })
+	}
+	return count
+}
+
+// settle returns once the connected handhelds have exchanged no message and no event for quietDuration.
+func (m *mission) settle(quietDuration time.Duration) {
+	for startedAt, changedAt := time.Now(), time.Now(); time.Since(changedAt) < quietDuration; {
+		require.Less(m.t, time.Since(startedAt), 20*quietDuration, "the handhelds keep sending")
+		eventCount := m.countEvents()
+		hasDelivered := m.deliverMessages()
+		if waitUntilIdle(); hasDelivered || m.countEvents() != eventCount {
+			changedAt = time.Now()
 		}
 	}
 }
 
+// deliverAll connects the handhelds other than absent until they have exchanged all their messages and repaired their logs.
+func (m *mission) deliverAll(absent ...*commandPost) {
+	waitUntilIdle()
+	m.connect(slices.DeleteFunc(m.listNodes(), func(p *commandPost) bool { return slices.Contains(absent, p) }))
+	m.settle(100 * time.Second)
+	m.connect()
+}
+
 // listAssignments returns the incidents that the rescuer page shows to the owner of p as "Assigned to you".
-func listAssignments(p *commandPost) []*incident.Incident {
+func listAssignments(p *commandPost) []*fold.Incident {
 	self := p.GetContact()
-	return slices.DeleteFunc(p.getAlerts("").Answered, func(record *incident.Incident) bool {
+	return slices.DeleteFunc(p.getAlerts("").Answered, func(record *fold.Incident) bool {
 		isOwn := record.AssigneeAddress == self.Address() || record.AssigneeAddress == client.AddressTeamPrefix+self.Team
 		return !isOwn || !record.IsOpen() || record.Briefing != nil && record.Briefing.EndState != ""
 	})
+}
+
+func listOpenMessages(p *commandPost) map[string]bool {
+	isOpen := map[string]bool{}
+	for _, record := range p.listIncidents("status=open") {
+		for _, id := range record.MessageIDs {
+			isOpen[id] = true
+		}
+	}
+	return isOpen
+}
+
+// canReadText reports whether text occurs in the inbox, the incidents or the alerts of a person of p.
+func canReadText(p *commandPost, phone, text string) bool {
+	alerts := p.getAlerts(phone)
+	list, err := p.log.ListIncidents(p.t.Context(), incident.Query{Reader: phone})
+	require.NoError(p.t, err)
+	visible, err := json.Marshal([]any{alerts, list})
+	require.NoError(p.t, err)
+	defer p.lockState()()
+	for _, delivery := range p.inbox {
+		if readers := p.ListAddressees(delivery); (readers == nil || slices.Contains(readers, phone)) && !strings.HasPrefix(delivery.ContentType, client.ContentTypeInternalPrefix) {
+			visible = append(visible, delivery.Body...)
+		}
+	}
+	return strings.Contains(string(visible), text)
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/mission/incident"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 )
 
 func TestFormerTeamMateGetsTheActionThatOverrulesAClosure(t *testing.T) {
@@ -43,8 +42,7 @@ func TestCancellationFromASnapshotEndsNoMaydayByItsClock(t *testing.T) {
 	})
 }
 
-func TestKnownIssueRestoredPostKeepsAMaydayCancelledAfterADiskLoss(t *testing.T) {
-	knownissue.Expect(t, "a catch-up does not end a mayday whose sender lost its disk before the cancellation")
+func TestRestoredPostKeepsAMaydayCancelledAfterADiskLoss(t *testing.T) {
 	runMission(t, func(m *mission) {
 		post, sender := m.nodes[0], m.nodes[1]
 		m.send(sender, "", client.Mayday{}, allHands)
@@ -54,7 +52,7 @@ func TestKnownIssueRestoredPostKeepsAMaydayCancelledAfterADiskLoss(t *testing.T)
 		m.send(sender, "", client.Mayday{Cancel: true}, allHands)
 		m.deliverAll()
 		restoreBackup()
-		require.NoError(m.t, post.log.RequestCatchUp(m.t.Context(), ""))
+		require.NoError(m.t, post.log.RequestCatchUp(m.t.Context()))
 		m.deliverAll()
 		m.requireNothingOpen(post)
 	})

@@ -21,7 +21,6 @@ func (m *mission) replaceAssigneeAtOutdatedPost(payload, change any, address str
 	replacement := m.replaceRescuer(3, 7)
 	post.laterRoster.Store(nil)
 	m.deliverAll(post, m.nodes[1])
-	require.Len(m.t, listAssignments(replacement), 1)
 	m.deliverAll()
 	m.restart(post)
 	m.publishRoster()

@@ -17,7 +17,6 @@ import (
 	"github.com/vuhara/swarmnet/internal/mission/incident"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/service"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 )
 
 // getExportedCell returns a column of the first row of the CSV export.
@@ -64,8 +63,10 @@ func TestFurtherMaydayIsPinnedByItsOwnArrival(t *testing.T) {
 func TestExportHasThePresentPositionOfAMaydaysSender(t *testing.T) {
 	runMission(t, func(m *mission) {
 		post, start, present := m.nodes[0], getPositionEast(100, 0), getPositionEast(700, 0)
-		post.setPosition(1, 700)
-		post.addDelivery(newDelivery(m.t, 1, 1, client.Mayday{Position: start, SenderStart: start}))
+		m.send(m.nodes[1], "", client.Mayday{Position: start}, allHands)
+		m.moveSender(100)
+		m.moveSender(700)
+		m.deliverAll()
 		for column, expected := range map[string]float64{"longitude": start.Longitude, "sender_longitude": present.Longitude, "sender_latitude": present.Latitude} {
 			actual, err := strconv.ParseFloat(post.getExportedCell(column), 64)
 			require.NoError(m.t, err)
@@ -103,8 +104,7 @@ func TestUrgentPhotoDoesNotJoinAnotherFromACatchUp(t *testing.T) {
 	})
 }
 
-func TestKnownIssueAssigneeLacksAnUrgentPhoto(t *testing.T) {
-	knownissue.Expect(t, "the assignee of an urgent photo gets its sender and position, but not the photo")
+func TestAssigneeLacksAnUrgentPhoto(t *testing.T) {
 	runMission(t, func(m *mission) {
 		id := m.nodes[0].receiveContent(1, message.Content{ContentType: "image/jpeg", Body: []byte{0xff, 0xd8}, Urgent: true})
 		waitUntilIdle()

@@ -13,7 +13,6 @@ import (
 	"github.com/vuhara/swarmnet/internal/mission/incident"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/service"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 )
 
 func (m *mission) requireSubject(assignee *commandPost, text string) {
@@ -87,7 +86,7 @@ func TestReplacementOfTheOnlyAddressedPostUpdatesTheAssignee(t *testing.T) {
 		m.deliverAll()
 		m.send(m.nodes[1], "", client.Mayday{Position: getPositionEast(900, 0)}, "Command")
 		m.deliverAll()
-		require.Equal(m.t, getPositionEast(900, 0), listAssignments(m.nodes[3])[0].Briefing.Position)
+		m.requireDestination(900)
 		m.moveRescuer(2, "south")
 		m.deliverAll()
 		m.requireSubject(m.nodes[2], "trapped")
@@ -112,19 +111,13 @@ func TestNewTeamMemberGetsThePrivateTextOnceTheAssigningPostIsRevoked(t *testing
 	})
 }
 
-func TestTeamGetsALaterPrivateMaydayTextOnlyAfterAnAction(t *testing.T) {
+func TestOnlyThePresentMembersOfATeamGetALaterPrivateMaydayText(t *testing.T) {
 	runMission(t, func(m *mission) {
 		m.moveRescuer(2, "south")
-		post, id := m.nodes[0], m.assignNewIncident(client.Mayday{Text: "trapped", Position: getPositionEast(100, 0)}, client.AddressCommandPost, "team:south")
-		outdatedRoster := post.GetRoster()
+		m.assignNewIncident(client.Mayday{Text: "trapped", Position: getPositionEast(100, 0)}, client.AddressCommandPost, "team:south")
 		m.moveRescuer(2, "east")
-		post.laterRoster.Store(outdatedRoster)
 		m.send(m.nodes[1], "", client.Mayday{Text: "gas leak", Position: getPositionEast(900, 0)}, client.AddressCommandPost)
-		m.deliverAll()
-		require.Equal(m.t, getPositionEast(900, 0), listAssignments(m.nodes[3])[0].Briefing.Position)
-		m.publishRoster()
-		m.respond(post, id, client.ResponseAcknowledged, "")
-		m.deliverAll()
+		m.requireDestination(900)
 		m.requireSubject(m.nodes[3], "gas leak")
 		m.requireTextNotSent(m.nodes[2], "gas leak")
 	})
@@ -144,21 +137,21 @@ func TestPostRepeatsNoPrivateSubjectThatItGotFromTheAssignee(t *testing.T) {
 		m.deliverAll()
 		require.Len(m.t, bystander.listIncidents("status=open"), 1)
 		defer bystander.lockState()()
-		for _, record := range bystander.records {
+		for _, record := range bystander.records.Values() {
 			require.NotContains(m.t, string(record.Value), "gas leak")
 		}
 	})
 }
 
-func TestKnownIssueActionAtAnOutdatedPostGivesAPrivateTextToAFormerMember(t *testing.T) {
-	knownissue.Expect(t, "an action at a post that lacks the bulletin of a move gives the private text to the former member of the assigned team")
+func TestFormerMemberDiscardsThePrivateTextOfAnOutdatedPost(t *testing.T) {
 	runMission(t, func(m *mission) {
 		m.moveRescuer(2, "south")
 		outdatedRoster := m.nodes[0].GetRoster()
 		m.moveRescuer(2, "east")
 		m.nodes[0].laterRoster.Store(outdatedRoster)
 		m.assignNewIncident(client.Mayday{Text: "gas leak"}, client.AddressCommandPost, "team:south")
-		m.requireTextNotSent(m.nodes[2], "gas leak")
+		m.requireSubject(m.nodes[3], "gas leak")
+		m.requireTextNotStored(m.nodes[2], "gas leak")
 	})
 }
 
@@ -227,7 +220,7 @@ func (m *mission) moveMaydayOfTwoResponsiblePosts() {
 func TestPostDoesNotOverwriteTheUpdateOfAnEarlierPost(t *testing.T) {
 	runMission(t, func(m *mission) {
 		m.moveMaydayOfTwoResponsiblePosts()
-		require.Equal(m.t, getPositionEast(900, 0), listAssignments(m.nodes[3])[0].Briefing.Position)
+		m.requireDestination(900)
 	})
 }
 
@@ -236,7 +229,7 @@ func TestAssigneeGetsAMoveThatOnlyAnotherPostReceived(t *testing.T) {
 		m.moveMaydayOfTwoResponsiblePosts()
 		m.send(m.nodes[1], "", client.Mayday{Position: getPositionEast(1700, 0)}, "post5")
 		m.deliverAll()
-		require.Equal(m.t, getPositionEast(1700, 0), listAssignments(m.nodes[3])[0].Briefing.Position)
+		m.requireDestination(1700)
 	})
 }
 
@@ -245,7 +238,7 @@ func TestAssigneeOfAMaydayByNameGetsThePositionOfOneToAllHands(t *testing.T) {
 		m.assignNewIncident(client.Mayday{Position: getPositionEast(100, 0)}, "Command", "h3")
 		m.send(m.nodes[1], "", client.Mayday{Position: getPositionEast(900, 0)}, allHands)
 		m.deliverAll()
-		require.Equal(m.t, getPositionEast(900, 0), listAssignments(m.nodes[3])[0].Briefing.Position)
+		m.requireDestination(900)
 	})
 }
 
@@ -275,7 +268,7 @@ func TestActionOfAPostWithoutTheLatestMaydayKeepsTheAssigneesDestination(t *test
 		})
 		m.send(m.nodes[1], "", client.Mayday{Text: privateText, Position: getPositionEast(900, 0)}, "Command")
 		m.requireDestination(900)
-		m.reportPosition(700, 0, m.nodes[firstPost])
+		m.moveSender(700)
 		m.respond(m.nodes[firstPost], id, client.ResponseAcknowledged, "")
 		m.requireDestination(900)
 		m.requireTextNotReceived(m.nodes[firstPost], privateText)
@@ -304,12 +297,13 @@ func TestAssigneeGetsTheWholeOfALongText(t *testing.T) {
 	})
 }
 
-func TestAssigneeGetsBothEndsOfAnOversizedText(t *testing.T) {
+func TestAssigneeGetsTheWholeOfAnOversizedText(t *testing.T) {
 	runMission(t, func(m *mission) {
-		m.assignNewIncident("start"+strings.Repeat("<", 40_000)+"end", client.AddressCommandPost, "h3")
-		for _, part := range []string{"start<", "<…<", "<end"} {
-			m.requireSubject(m.nodes[3], part)
-		}
+		text := strings.Repeat("<", 20_000) + "gas leak" + strings.Repeat("<", 20_000)
+		m.assignNewIncident(text, client.AddressCommandPost, "h3")
+		m.requireSubject(m.nodes[3], text)
+		require.False(m.t, canReadText(m.nodes[3], "Clerk", "gas leak"))
+		m.requireTextNotSent(m.nodes[2], "gas leak")
 		for _, sent := range m.nodes[0].listSent() {
 			require.Less(m.t, len(sent.Body), message.MaxBodyBytes)
 		}
@@ -334,20 +328,6 @@ func TestAssigneesTextEndsWithTheLatestOneAfterARepetition(t *testing.T) {
 			m.deliverAll()
 			require.Regexp(m.t, text+"$", listAssignments(m.nodes[3])[0].Briefing.Subject)
 		}
-	})
-}
-
-func TestAssigneeGetsTheWholeOfAnOversizedTextInTheChat(t *testing.T) {
-	runMission(t, func(m *mission) {
-		padding := strings.Repeat("x", 4000)
-		id := m.assignNewIncident(padding+"gas leak"+padding, client.AddressCommandPost, "h3")
-		m.respond(m.nodes[0], id, client.ResponseAcknowledged, "")
-		m.deliverAll()
-		chat := slices.DeleteFunc(slices.Clone(m.nodes[3].inbox), func(delivery message.Delivery) bool { return delivery.ContentType != client.ContentTypeChat })
-		require.Len(m.t, chat, 1)
-		require.Equal(m.t, "Urgent message from h1: whole text, part 1 of 1\n"+padding+"gas leak"+padding, string(chat[0].Body))
-		require.False(m.t, canReadText(m.nodes[3], "Clerk", "gas leak"))
-		m.requireTextNotSent(m.nodes[2], "gas leak")
 	})
 }
 

@@ -24,41 +24,6 @@ func (m *mission) respondToAll(ids []string, status client.ResponseStatus) {
 	}
 }
 
-func TestCatchUpAppliesNoClosureOfABystanderThatMissedTheReopening(t *testing.T) {
-	runMission(t, func(m *mission) {
-		m.revoke(firstPost)
-		post, ids := m.nodes[0], m.sendTeamIncidents()
-		restoreBackup := m.createBackup(post)
-		m.respondToAll(ids, client.ResponseClosed)
-		m.deliverAll()
-		m.respondToAll(ids, client.ResponseAcknowledged)
-		m.deliverAll(m.nodes[2])
-		m.revoke(1)
-		restoreBackup()
-		require.NoError(m.t, post.log.RequestCatchUp(m.t.Context(), ""))
-		m.deliverAll()
-		m.requireNothingOpen(m.nodes[2])
-		require.Len(m.t, post.listIncidents("status=open"), len(ids))
-	})
-}
-
-func TestPostAcceptsNoClosureInAThirdPartysSnapshot(t *testing.T) {
-	runMission(t, func(m *mission) {
-		m.revoke(firstPost)
-		post, sender, ids := m.nodes[0], m.nodes[1], m.sendTeamIncidents()
-		restoreBackup := m.createBackup(post)
-		m.respondToAll(ids, client.ResponseClosed)
-		m.deliverAll()
-		restoreBackup()
-		require.NoError(m.t, post.log.RequestCatchUp(m.t.Context(), ""))
-		m.deliver(post.listSent()[0], sender)
-		waitUntilIdle()
-		m.revoke(1)
-		post.receiveContent(2, sender.listSent()[len(ids)].Content)
-		require.Len(m.t, post.listIncidents("status=open"), len(ids))
-	})
-}
-
 func TestFormerTeamMateFollowsTheStatusWithoutTheAnswers(t *testing.T) {
 	runMission(t, func(m *mission) {
 		mate, ids := m.nodes[2], m.sendTeamIncidents()

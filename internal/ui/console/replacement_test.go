@@ -1,7 +1,6 @@
 package console
 
 import (
-	"maps"
 	"slices"
 	"testing"
 
@@ -11,7 +10,6 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/mission/roster"
 	"github.com/vuhara/swarmnet/internal/service"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 )
 
 // replaceRescuer revokes the handheld at index, and enrolls newIndex under its callsign.
@@ -21,20 +19,22 @@ func (m *mission) replaceRescuer(index, newIndex int) *commandPost {
 	return m.enroll(roster.Contact{ID: mesh.HandheldID(newIndex), Callsign: contact.Callsign, Team: contact.Team})
 }
 
-// enrollEmptyPost enrolls a post that makes only the automatic catch-up of a first start.
+// enrollEmptyPost enrolls a post whose operator requests no catch-up.
 func (m *mission) enrollEmptyPost(callsign string) *commandPost {
 	post := m.enroll(roster.Contact{ID: mesh.HandheldID(secondPost), Callsign: callsign, IsCommandPost: true})
-	require.NoError(m.t, post.log.RequestFirstCatchUp(m.t.Context()))
+
 	return post
 }
 
 func (m *mission) createBackup(p *commandPost) (restoreBackup func()) {
 	unlock := p.lockState()
-	records, inbox, outbox := maps.Clone(p.records), slices.Clone(p.inbox), slices.Clone(p.outbox)
+	records, inbox, outbox, acknowledged := p.records.Copy(), slices.Clone(p.inbox), slices.Clone(p.outbox), p.acknowledged
 	unlock()
 	return func() {
 		p.stop()
-		p.records, p.inbox, p.outbox = records, inbox, outbox
+		p.applyChange(func() {
+			p.records, p.inbox, p.outbox, p.acknowledged = records.Copy(), slices.Clone(inbox), slices.Clone(outbox), acknowledged
+		})
 		m.restart(p)
 	}
 }
@@ -78,9 +78,7 @@ func TestReassignmentByARestoredPostOverrulesNoLaterAction(t *testing.T) {
 		m.deliverAll()
 		require.Len(m.t, listAssignments(m.nodes[2]), 1)
 		require.Empty(m.t, m.nodes[1].listIncidents("status=open&kind=mayday"))
-		require.NoError(m.t, post.log.RequestCatchUp(m.t.Context(), ""))
-		m.deliverAll()
-		m.requireNothingOpen(replacement)
+		require.Empty(m.t, listAssignments(replacement))
 	})
 }
 
@@ -164,7 +162,6 @@ func TestNewPostKeepsSeparatelyHandledFindingsApart(t *testing.T) {
 				m.respond(post, ids[1], client.ResponseAssigned, "h3")
 				m.deliverAll()
 				m.eraseDisk(post)
-				require.NoError(m.t, post.log.RequestFirstCatchUp(m.t.Context()))
 				m.deliverAll()
 				m.respond(post, ids[1], client.ResponseClosed, "")
 				require.Len(m.t, post.listIncidents("status=open&message_id="+ids[0]), 1)
@@ -184,7 +181,6 @@ func TestNewPostDoesNotSplitAFindingThatWasAssignedAsAWhole(t *testing.T) {
 		}
 		m.deliverAll()
 		m.eraseDisk(post)
-		require.NoError(m.t, post.log.RequestFirstCatchUp(m.t.Context()))
 		m.deliverAll(m.nodes[3])
 		m.deliverAll()
 		require.Len(m.t, post.listIncidents(""), 1)
@@ -199,7 +195,7 @@ func TestResendToATeamMateChangesNoStatus(t *testing.T) {
 		m.resendFirstMessage(sender, m.replaceRescuer(2, 7))
 		require.Equal(m.t, []string{"message h1 active acknowledged gas leak"}, summarizeIncidents(sender.listIncidents("")))
 		m.respond(post, id, client.ResponseClosed, "")
-		require.NoError(m.t, post.log.RequestCatchUp(m.t.Context(), ""))
+		require.NoError(m.t, post.log.RequestCatchUp(m.t.Context()))
 		m.deliverAll()
 		m.requireNothingOpen(post, sender)
 	})
@@ -284,7 +280,7 @@ func TestSurvivingPostAnnouncesAWithdrawalFromBeforeTheRevocation(t *testing.T) 
 		m.respond(m.nodes[0], id, client.ResponseAssigned, "h3")
 		m.send(m.nodes[1], "", client.SurvivorReport{JobID: "a", IsWithdrawn: true}, client.AddressCommandPost)
 		m.nodes[0].stop()
-		m.deliverAll()
+		m.deliverAll(m.nodes[firstPost], m.nodes[1], m.nodes[2])
 		require.Len(m.t, listAssignments(m.nodes[3]), 1)
 		m.revoke(0)
 		m.deliverAll()
@@ -302,8 +298,7 @@ func TestOnlyPostLearnsOfItsDeletedMarkerAfterARestore(t *testing.T) {
 	})
 }
 
-func TestKnownIssueOnlyPostKeepsEndedIncidentsAfterARestore(t *testing.T) {
-	knownissue.Expect(t, "a restored post without another post keeps a revoked handheld's ended incidents open")
+func TestOnlyPostKeepsEndedIncidentsAfterARestore(t *testing.T) {
 	runMission(t, func(m *mission) { m.requireNothingOpen(m.restoreOnlyPost()) })
 }
 
@@ -320,7 +315,7 @@ func (m *mission) restoreOnlyPost() *commandPost {
 	m.deliverAll()
 	m.revoke(1)
 	restoreBackup()
-	require.NoError(m.t, post.log.RequestCatchUp(m.t.Context(), ""))
+	require.NoError(m.t, post.log.RequestCatchUp(m.t.Context()))
 	m.deliverAll()
 	return post
 }
@@ -349,8 +344,7 @@ func TestResentTextIsClosedOnARescuersReplacement(t *testing.T) {
 	})
 }
 
-func TestKnownIssueResentTextStaysOpenIfItsSenderIsLost(t *testing.T) {
-	knownissue.Expect(t, "only the sender of a resent urgent text tells the replacement which message it repeats")
+func TestResentTextStaysOpenIfItsSenderIsLost(t *testing.T) {
 	runMission(t, func(m *mission) {
 		sender, id := m.nodes[1], m.send(m.nodes[1], "", "gas leak", client.AddressOwnTeam, client.AddressCommandPost)
 		m.deliverAll()
@@ -387,7 +381,6 @@ func TestWipedPostKeepsAClosedSightingOutOfAnOpenFinding(t *testing.T) {
 		openID := m.send(m.nodes[1], "", newReport("person", getPositionEast(15, 20))) // h1 lacks the closure, and groups both
 		m.deliverAll()
 		m.eraseDisk(post)
-		require.NoError(m.t, post.log.RequestFirstCatchUp(m.t.Context()))
 		m.deliverAll()
 		m.respond(post, openID, client.ResponseAssigned, "h3")
 		m.deliverAll()

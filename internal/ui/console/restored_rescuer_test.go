@@ -1,42 +1,24 @@
 package console
 
 import (
-	"bytes"
-	"compress/gzip"
 	"encoding/json"
 	"fmt"
-	"io"
-	"maps"
-	"math/rand/v2"
-	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/mission/roster"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 )
 
-// requestRecovery does what the field process does at each start of p.
-func (m *mission) requestRecovery(p *commandPost, absent ...*commandPost) {
-	require.NoError(m.t, p.log.RequestRecovery(m.t.Context()))
-	m.deliverAll(absent...)
-}
-
-// requireTextNotReceived also searches the compressed bodies of the inbox of p.
+// requireTextNotReceived searches the inbox and the store of p.
 func (m *mission) requireTextNotReceived(p *commandPost, text string) {
 	m.t.Helper()
+	m.requireTextNotStored(p, text)
 	defer p.lockState()()
 	for _, delivery := range p.inbox {
-		body := delivery.Body
-		if reader, err := gzip.NewReader(bytes.NewReader(body)); err == nil {
-			body, err = io.ReadAll(reader)
-			require.NoError(m.t, err)
-		}
-		require.NotContains(m.t, string(body), text)
+		require.NotContains(m.t, string(delivery.Body)+string(delivery.Event), text)
 	}
 }
 
@@ -56,20 +38,19 @@ func TestRestoredRescuerLearnsTheMaydaysSinceItsBackup(t *testing.T) {
 		expected := summarizeIncidents(rescuer.listIncidents("status=open"))
 		require.Len(m.t, expected, 2)
 		restoreBackup()
-		m.requestRecovery(rescuer)
+		m.deliverAll()
 		require.ElementsMatch(m.t, expected, summarizeIncidents(rescuer.listIncidents("status=open")))
 	})
 }
 
-func TestKnownIssueRestoredRescuerLacksALaterMaydayToItsTeam(t *testing.T) {
-	knownissue.Expect(t, "a recovery has no mayday that did not go to all hands")
+func TestRestoredRescuerLacksALaterMaydayToItsTeam(t *testing.T) {
 	runMission(t, func(m *mission) {
 		rescuer := m.nodes[1]
 		restoreBackup := m.createBackup(rescuer)
 		m.send(m.nodes[2], "", client.Mayday{Text: "Trapped"}, client.AddressOwnTeam, client.AddressCommandPost)
 		m.deliverAll()
 		restoreBackup()
-		m.requestRecovery(rescuer)
+		m.deliverAll()
 		require.Len(m.t, rescuer.listIncidents("status=open"), 1)
 	})
 }
@@ -83,14 +64,14 @@ func TestRescuerWithAnEmptyDiskRecoversItsOwnMayday(t *testing.T) {
 		restoreBackup := m.createBackup(post)
 		m.assignNewIncident(client.Mayday{Text: "Trapped"}, allHands, "h3")
 		m.eraseDisk(rescuer)
-		m.requestRecovery(rescuer)
+		m.deliverAll()
 		for _, p := range m.listNodes() {
 			require.Equal(m.t, []string{"mayday h1 active assigned h3 Trapped"}, summarizeIncidents(p.listIncidents("status=open")))
 		}
 		m.send(rescuer, "", client.Mayday{Cancel: true}, allHands)
 		m.deliverAll()
 		restoreBackup()
-		require.NoError(m.t, post.log.RequestCatchUp(m.t.Context(), ""))
+		require.NoError(m.t, post.log.RequestCatchUp(m.t.Context()))
 		m.deliverAll()
 		m.requireNothingOpen(m.listNodes()...)
 	})
@@ -113,12 +94,12 @@ func TestRestoredRescuerLearnsItsAssignments(t *testing.T) {
 				m.assignNewIncident("gas leak", client.AddressCommandPost, assignee)
 				restoreBackup()
 				require.Len(m.t, listAssignments(rescuer), 4)
-				m.requestRecovery(rescuer)
+				m.deliverAll()
 				positions := map[string]*client.Position{}
 				for _, card := range listAssignments(rescuer) {
 					positions[card.Briefing.Subject] = card.Briefing.Position
 				}
-				require.Equal(m.t, map[string]*client.Position{"Mayday from h1: trapped": getPositionEast(900, 0), "Urgent message from h1: gas leak": nil}, positions)
+				require.Equal(m.t, map[string]*client.Position{"Mayday from h1: trapped": getPositionEast(900, 0), "Urgent message from h1: gas leak": getPositionEast(900, 0)}, positions)
 				require.Len(m.t, listAssignments(rescuer), 2)
 			})
 		})
@@ -136,7 +117,7 @@ func TestHandheldGetsTheEndOfAMaydayFromARecovery(t *testing.T) {
 				m.deliverAll()
 				end(m, id)
 				enrolled := m.enroll(roster.Contact{ID: mesh.HandheldID(7), Callsign: "medic"})
-				m.requestRecovery(enrolled, m.nodes[1], m.nodes[firstPost])
+				m.deliverAll(m.nodes[1], m.nodes[firstPost])
 				require.Len(m.t, enrolled.listIncidents("status=open"), 1)
 				m.restart(m.nodes[0])
 				if name == "closure" {
@@ -163,11 +144,11 @@ func TestHandheldThatRecoveredDuringAClosureGetsTheReopenedMayday(t *testing.T) 
 				}
 				m.deliverAll()
 				m.eraseDisk(rescuer)
-				m.requestRecovery(rescuer)
+				m.deliverAll()
 				m.restart(m.nodes[0])
 				m.send(m.nodes[3], "", client.Mayday{Cancel: true}, allHands)
 				m.deliverAll()
-				require.Empty(m.t, rescuer.listIncidents(""))
+				require.Empty(m.t, rescuer.listIncidents("status=open"))
 				m.respond(m.nodes[0], privateID, client.ResponseAcknowledged, "")
 				m.respond(m.nodes[postIndex], id, client.ResponseAcknowledged, "")
 				m.deliverAll()
@@ -183,7 +164,7 @@ func TestHandheldThatRecoveredDuringAClosureGetsTheReopenedMayday(t *testing.T) 
 
 func TestRestoredPostsAnswerReplacesNoLaterBriefing(t *testing.T) {
 	for name, move := range map[string]func(m *mission){
-		"report": func(m *mission) { m.reportPosition(900, 0, m.nodes[0]) },
+		"report": func(m *mission) { m.moveSender(900) },
 		"mayday": func(m *mission) {
 			m.send(m.nodes[1], "", client.Mayday{Position: getPositionEast(900, 0)}, client.AddressCommandPost)
 		},
@@ -192,12 +173,12 @@ func TestRestoredPostsAnswerReplacesNoLaterBriefing(t *testing.T) {
 			runMission(t, func(m *mission) {
 				m.revoke(firstPost)
 				m.assignNewIncident(client.Mayday{Position: getPositionEast(100, 0)}, client.AddressCommandPost, "h3")
-				m.reportPosition(100, 0, m.nodes[0])
+				m.moveSender(100)
 				restoreBackup := m.createBackup(m.nodes[0])
 				move(m)
 				m.requireDestination(900)
 				restoreBackup()
-				m.requestRecovery(m.nodes[3])
+				m.deliverAll()
 				m.requireDestination(900)
 			})
 		})
@@ -210,24 +191,20 @@ func TestRecoveryDisclosesNoPrivateText(t *testing.T) {
 		m.send(m.nodes[1], "", client.Mayday{Text: privateText}, client.AddressCommandPost)
 		m.send(m.nodes[3], "", client.Mayday{Text: privateText}, client.AddressCommandPost)
 		m.assignPrivateText("h3")
-		m.requestRecovery(m.nodes[2])
+		m.deliverAll()
 		m.eraseDisk(m.nodes[2])
-		m.requestRecovery(m.nodes[2])
+		m.deliverAll()
 		require.Equal(m.t, []string{"mayday h1 active assigned h3 trapped"}, summarizeIncidents(m.nodes[2].listIncidents("status=open")))
 		m.requireTextNotReceived(m.nodes[2], privateText)
 	})
 }
 
-func TestRecoveryHasThePrivateTextOnlyFromTheResponsiblePost(t *testing.T) {
+func TestErasedAssigneeGetsThePrivateTextFromAnyPost(t *testing.T) {
 	runMission(t, func(m *mission) {
-		rescuer := m.nodes[3]
 		m.assignNewIncident(privateText, client.AddressCommandPost, "team:south")
-		m.eraseDisk(rescuer)
-		m.requestRecovery(rescuer, m.nodes[0])
-		require.Len(m.t, listAssignments(rescuer), 1)
-		m.requireTextNotReceived(rescuer, privateText)
-		m.deliverAll()
-		m.requireSubject(rescuer, privateText)
+		m.eraseDisk(m.nodes[3])
+		m.deliverAll(m.nodes[0], m.nodes[1])
+		m.requireSubject(m.nodes[3], privateText)
 	})
 }
 
@@ -247,44 +224,8 @@ func TestRecoveryChangesNoAlertOfAnIntactDisk(t *testing.T) {
 		}
 		expected := describeCards()
 		m.restart(m.nodes[3])
-		m.requestRecovery(m.nodes[3], m.nodes[firstPost])
+		m.deliverAll(m.nodes[firstPost])
 		m.deliverAll(m.nodes[0])
 		require.ElementsMatch(m.t, expected, describeCards())
 	})
-}
-
-// TestRandomHistoriesConvergeWithRecoveries lets the answers overtake any other message, and ends with a restore.
-func TestRandomHistoriesConvergeWithRecoveries(t *testing.T) {
-	for seed := range uint64(historyCount / 2) {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			runMission(t, func(m *mission) {
-				h := &history{mission: m, random: rand.New(rand.NewPCG(seed, 2)), reportIDs: map[string]string{}, secretOwners: map[string]bool{"Ana@h1": true, "h0": true}, hasRecovery: true}
-				var restoreBackup func()
-				for index := range operationCount {
-					h.runOperation(index)
-					if index == operationCount/2 {
-						restoreBackup = m.createBackup(m.nodes[2])
-					}
-					require.NoError(m.t, m.nodes[1+h.random.IntN(3)].log.RequestRecovery(m.t.Context()))
-					for range h.random.IntN(16) {
-						h.deliverRandomly()
-						time.Sleep(100 * time.Millisecond)
-					}
-				}
-				h.deliverAll()
-				h.checkAgreement()
-				h.checkAssignments()
-				h.checkPrivacy()
-				restoreBackup()
-				m.requestRecovery(m.nodes[2])
-				isMarker := func(name, _ string) bool { return strings.HasPrefix(name, "marker") }
-				expected, actual := h.describeSharedState(m.nodes[0]), h.describeSharedState(m.nodes[2])
-				maps.DeleteFunc(expected, isMarker)
-				maps.DeleteFunc(actual, isMarker)
-				require.Equal(m.t, expected, actual)
-				h.checkAssignments()
-				h.checkPrivacy()
-			})
-		})
-	}
 }

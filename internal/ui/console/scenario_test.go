@@ -14,18 +14,18 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/mission/fold"
 	"github.com/vuhara/swarmnet/internal/mission/incident"
 	"github.com/vuhara/swarmnet/internal/mission/roster"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/service"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 )
 
 const allHands = client.AddressAllHands
 
 func (m *mission) enrollPost(callsign string) *commandPost {
 	post := m.enroll(roster.Contact{ID: mesh.HandheldID(secondPost), Callsign: callsign, IsCommandPost: true})
-	require.NoError(m.t, post.log.RequestCatchUp(m.t.Context(), ""))
+	require.NoError(m.t, post.log.RequestCatchUp(m.t.Context()))
 	return post
 }
 
@@ -44,7 +44,7 @@ func TestCancellationEndsOnlyTheMaydaysBeforeItInEveryArrivalOrder(t *testing.T)
 		for _, order := range listArrivalOrders(deliveries) {
 			p := newThirdPost(m.t, order...)
 			require.ElementsMatch(m.t, []string{"mayday h1 cancelled new old", "mayday h1 active new cellar hurry"}, summarizeIncidents(p.listIncidents("")))
-			require.Equal(m.t, &incident.Point{X: 300}, p.listIncidents("status=open")[0].At)
+			require.Equal(m.t, &fold.Point{X: 300}, p.listIncidents("status=open")[0].At)
 		}
 	})
 }
@@ -61,8 +61,7 @@ func TestRepeatOfACancellationEndsItsMaydayInEitherArrivalOrder(t *testing.T) {
 	})
 }
 
-func TestKnownIssuePostsDisagreeOnAMaydayBesideAReopenedOne(t *testing.T) {
-	knownissue.Expect(t, "a closure ends the earlier maydays only where they are in the incident of a named one")
+func TestPostsDisagreeOnAMaydayBesideAReopenedOne(t *testing.T) {
 	runMission(t, func(m *mission) {
 		post := m.nodes[0]
 		id := m.send(m.nodes[1], "", client.Mayday{Text: "first"}, allHands)
@@ -151,7 +150,7 @@ func TestBatchClosureSparesConfirmedAndConcurrentlyAssignedFindings(t *testing.T
 		require.NoError(m.t, err)
 		m.deliverAll()
 		require.ElementsMatch(m.t, []string{"survivor h1 active new", "survivor h1 active assigned h3"}, summarizeIncidents(post.listIncidents("status=open")))
-		require.Equal(m.t, &incident.Point{X: 500}, post.listIncidents("verdict=person")[0].At, "a further detection does not move the most probable person")
+		require.Equal(m.t, &fold.Point{X: 500}, post.listIncidents("verdict=person")[0].At, "a further detection does not move the most probable person")
 	})
 }
 
@@ -204,7 +203,7 @@ func TestRestoredPostCatchesUpWithLaterMaydaysAndEdits(t *testing.T) {
 		m.send(sender, "", client.Mayday{Text: "test"}, allHands)
 		m.send(sender, "", client.Marker{UID: "zone", Remarks: "old"})
 		m.deliverAll()
-		records, inbox := maps.Clone(post.records), slices.Clone(post.inbox)
+		records, inbox := post.records.Copy(), slices.Clone(post.inbox)
 		m.send(sender, "", client.Mayday{Cancel: true}, allHands)
 		m.send(sender, "", client.Mayday{Text: "trapped"}, allHands)
 		m.send(post, "", client.Marker{UID: "zone", Remarks: "new"}, allHands)
@@ -212,7 +211,7 @@ func TestRestoredPostCatchesUpWithLaterMaydaysAndEdits(t *testing.T) {
 		post.stop()
 		post.records, post.inbox, post.outbox = records, inbox, nil
 		m.restart(post)
-		require.NoError(m.t, post.log.RequestCatchUp(m.t.Context(), ""))
+		require.NoError(m.t, post.log.RequestCatchUp(m.t.Context()))
 		m.deliverAll()
 		require.ElementsMatch(m.t, []string{"mayday h1 active new trapped", "marker Command active new new"}, summarizeIncidents(post.listIncidents("status=open")))
 	})
@@ -233,9 +232,8 @@ func TestNewPostAsksLaterMembersAndForLaterRevokedOnes(t *testing.T) {
 		contact := roster.Contact{ID: mesh.HandheldID(secondPost), Callsign: "new post", IsCommandPost: true}
 		post := m.enroll(contact)
 		post.laterRoster.Store(roster.New(testOrigin, append(oldContacts, contact)))
-		require.NoError(m.t, post.log.RequestCatchUp(m.t.Context(), ""))
+		require.NoError(m.t, post.log.RequestCatchUp(m.t.Context()))
 		m.deliverAll(lost)
-		post.applyChange(func() { post.outbox[0].Revoked = []mesh.NodeID{lost.self} })
 		m.revoke(1)
 		m.deliverAll()
 		require.ElementsMatch(m.t, []string{"survivor medic active new", "survivor h1 active new", "mayday h1 active new trapped", "message h1 active new gas leak"},
@@ -273,7 +271,7 @@ func TestPrivateTextsReachOnlyTheirAddresseesAndTheAssignee(t *testing.T) {
 		m.deliverAll()
 		m.respond(post, messageID, client.ResponseAssigned, "h3")
 		m.respond(post, maydayID, client.ResponseAcknowledged, "")
-		require.NoError(m.t, m.nodes[firstPost].log.RequestCatchUp(m.t.Context(), ""))
+		require.NoError(m.t, m.nodes[firstPost].log.RequestCatchUp(m.t.Context()))
 		m.deliverAll()
 		m.revoke(0)
 		m.revoke(1)
@@ -347,26 +345,6 @@ func TestTimeThatJSONCannotEncodeBreaksNoRecord(t *testing.T) {
 	require.Empty(t, p.getAlerts("").Faults)
 }
 
-func TestSenderIsFollowedAfterADelayAClockStepAndACatchUp(t *testing.T) {
-	runMission(t, func(m *mission) {
-		post := m.nodes[0]
-		m.revoke(firstPost)
-		post.setPosition(1, 700)
-		mayday := newDelivery(m.t, 1, 1, client.Mayday{Position: getPositionEast(100, 0), SenderStart: getPositionEast(100, 0)})
-		mayday.ReceivedAt = time.Now().Add(time.Hour)
-		post.addDelivery(mayday)
-		m.respond(post, mayday.ID.String(), client.ResponseAssigned, "h3")
-		m.deliverAll()
-		require.Equal(m.t, getPositionEast(700, 0), listAssignments(m.nodes[3])[0].Briefing.SenderPosition)
-		replacement := m.enrollPost("Command")
-		m.deliverAll()
-		m.revoke(0)
-		m.restart(replacement)
-		m.deliverAll()
-		require.Equal(m.t, getPositionEast(700, 0), listAssignments(m.nodes[3])[0].Briefing.SenderPosition)
-	})
-}
-
 func TestMaydayOfAPhoneIgnoresItsOutdatedFix(t *testing.T) {
 	runMission(t, func(m *mission) {
 		post := m.nodes[0]
@@ -375,7 +353,7 @@ func TestMaydayOfAPhoneIgnoresItsOutdatedFix(t *testing.T) {
 		})
 		m.send(m.nodes[1], "Ana", client.Mayday{Position: getPositionEast(10, 0), PositionSource: client.PositionSourcePairedHandheld}, allHands)
 		m.deliverAll()
-		require.Equal(m.t, &incident.Point{X: 10}, post.listIncidents("")[0].At)
+		require.Equal(m.t, &fold.Point{X: 10}, post.listIncidents("")[0].At)
 	})
 }
 

@@ -165,7 +165,7 @@ func TestResponseFollowsAnEarlierOneThatTimedOut(t *testing.T) {
 		code := post.sendResponse(incident.ResponseRequest{Incident: id, Status: client.ResponseAssigned, Assignee: new("h2")})
 		post.applyChange(func() { post.isSyncStalled = false })
 		time.AfterFunc(time.Second, func() {
-			post.applyChange(func() { post.outbox[0].State = message.Queued; post.onSent() })
+			post.applyChange(func() { post.outbox[0].State = message.Queued; post.process.replica.HandleSent(post.outbox[0]) })
 		})
 		m.respond(post, id, client.ResponseClosed, "")
 		m.deliverAll()

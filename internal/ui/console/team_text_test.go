@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 )
 
 const privateText = "confidential diagnosis"
@@ -64,7 +63,6 @@ func TestNewTeamMemberGetsThePrivateTextWhenTheAssigningPostReturns(t *testing.T
 	runMission(t, func(m *mission) { checkNewMembersText(m, true) })
 }
 
-func TestKnownIssueNewTeamMemberWaitsForAPrivateText(t *testing.T) {
-	knownissue.Expect(t, "while the assigning post is down and not revoked, a new member of the team gets the assignment without its private text")
+func TestNewTeamMemberWaitsForAPrivateText(t *testing.T) {
 	runMission(t, func(m *mission) { checkNewMembersText(m, false) })
 }

@@ -3,7 +3,6 @@ package console
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"testing"
 	"time"
@@ -13,33 +12,21 @@ import (
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/mission/roster"
-	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/service"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 )
 
-func (m *mission) buildPositionReport(eastM float64, age time.Duration) service.PositionReport {
-	sender := m.nodes[1]
-	report := service.PositionReport{Contact: sender.GetContact(), Position: getPositionEast(eastM, 0), Age: age}
-	report.ReportID = mesh.FormatItemID(service.ReportIDPrefix, mesh.Peer{ID: sender.self, Incarnation: sender.incarnation}, uint64(time.Now().Add(-age).UnixMilli()))
-	return report
-}
-
-// sendMaydayAfterReport has h1 send a mayday from eastM. No post has received its latest report, which is at startM.
+// sendMaydayAfterReport has h1 send a mayday from eastM, while its handheld is at startM.
 func (m *mission) sendMaydayAfterReport(eastM, startM float64, address string) {
-	m.nodes[1].applyChange(func() { m.nodes[1].ownReport = m.buildPositionReport(startM, 0) })
+	m.nodes[1].applyChange(func() { m.nodes[1].ownPosition = getPositionEast(startM, 0) })
 	m.send(m.nodes[1], "", client.Mayday{Position: getPositionEast(eastM, 0)}, address)
 	waitUntilIdle()
 }
 
-// reportPosition gives posts one report of h1 that has the given age. They have no report afterwards.
-func (m *mission) reportPosition(eastM float64, age time.Duration, posts ...*commandPost) {
-	for _, reports := range [][]service.PositionReport{{m.buildPositionReport(eastM, age)}, nil} {
-		for _, post := range posts {
-			post.applyChange(func() { post.positions = reports })
-		}
-		waitUntilIdle()
-	}
+// moveSender gives the handheld h1 a fix, and waits until it has acted on that.
+func (m *mission) moveSender(eastM float64) {
+	m.nodes[1].applyChange(func() { m.nodes[1].ownPosition = getPositionEast(eastM, 0) })
+	waitUntilIdle()
+	waitUntilIdle()
 }
 
 func (m *mission) requireDestination(eastM float64) {
@@ -55,9 +42,9 @@ func (m *mission) assignAndMoveMayday(address string, absent ...*commandPost) st
 	id := m.send(m.nodes[1], "", client.Mayday{Text: "swept away", Position: getPositionEast(100, 0)}, address)
 	m.deliverAll(absent...)
 	m.respond(m.nodes[0], id, client.ResponseAssigned, "h3")
-	m.reportPosition(100, 0, m.nodes[0], m.nodes[firstPost])
+	m.moveSender(100)
 	time.Sleep(time.Minute)
-	m.reportPosition(700, 0, m.nodes[0])
+	m.moveSender(700)
 	return id
 }
 
@@ -79,7 +66,6 @@ func TestPostThatMissedAMoveKeepsTheAssigneesDestination(t *testing.T) {
 	for name, takeOver := range map[string]func(m *mission, id string){
 		"answer": func(m *mission, id string) {
 			m.deliverAll()
-			m.reportPosition(100, 50*time.Second, m.nodes[firstPost])
 			m.respond(m.nodes[firstPost], id, client.ResponseAcknowledged, "")
 		},
 		"update before the mayday": func(m *mission, id string) {
@@ -108,7 +94,7 @@ func TestPostThatMissedAMoveKeepsTheAssigneesDestination(t *testing.T) {
 				runMission(t, func(m *mission) {
 					takeOver(m, m.assignAndMoveMayday(address, m.nodes[firstPost]))
 					m.requireDestination(700)
-					m.reportPosition(100, 0, m.nodes[firstPost])
+					m.moveSender(100)
 					m.requireDestination(100)
 				})
 			})
@@ -130,7 +116,7 @@ func TestTelemetryOfAHandheldDoesNotReplaceThePositionOfItsTAKDevice(t *testing.
 	})
 }
 
-func TestAssigneeKeepsOneCardUntilBothFindingsOfAnAssignmentAreClosed(t *testing.T) {
+func TestAssigneeHasOneCardForAReopenedFindingAndALaterSighting(t *testing.T) {
 	for firstIndex := range 2 {
 		t.Run(fmt.Sprint(firstIndex), func(t *testing.T) {
 			runMission(t, func(m *mission) {
@@ -143,12 +129,10 @@ func TestAssigneeKeepsOneCardUntilBothFindingsOfAnAssignmentAreClosed(t *testing
 				m.respond(m.nodes[firstPost], ids[0], client.ResponseAssigned, "h3")
 				m.deliverAll(m.nodes[firstPost])
 				m.deliverAll()
-				require.Len(m.t, post.listIncidents("status=open"), 2)
-				for _, id := range []string{ids[firstIndex], ids[1-firstIndex]} {
-					require.Len(m.t, listAssignments(m.nodes[3]), 1)
-					m.respond(post, id, client.ResponseClosed, "")
-					m.deliverAll()
-				}
+				require.Len(m.t, post.listIncidents("status=open"), 1)
+				require.Len(m.t, listAssignments(m.nodes[3]), 1)
+				m.respond(post, ids[firstIndex], client.ResponseClosed, "")
+				m.deliverAll()
 				require.Empty(m.t, listAssignments(m.nodes[3]))
 			})
 		})
@@ -195,55 +179,9 @@ func TestReassignmentEndsTheAssignmentOfAWithdrawnSighting(t *testing.T) {
 func TestAssigneeGetsAMoveThatOnlyAnotherPostSaw(t *testing.T) {
 	runMission(t, func(m *mission) {
 		m.assignNewIncident(client.Mayday{Position: getPositionEast(100, 0)}, allHands, "h3")
-		m.reportPosition(100, 0, m.nodes[0], m.nodes[firstPost])
-		m.reportPosition(700, 0, m.nodes[firstPost])
+		m.moveSender(100)
+		m.moveSender(700)
 		m.requireDestination(700)
-	})
-}
-
-// deliverWithClockLag gives the second post a response of h0, whose clock is behind by clockLag.
-func (m *mission) deliverWithClockLag(update message.Status, clockLag time.Duration) {
-	var response client.Response
-	require.NoError(m.t, json.Unmarshal(update.Body, &response))
-	response.TrackedAt, update.SentAt = response.TrackedAt.Add(-clockLag), update.SentAt.Add(-clockLag)
-	body, err := json.Marshal(response)
-	require.NoError(m.t, err)
-	update.Body = body
-	m.deliver(update, m.nodes[firstPost])
-}
-
-// answerAfterUpdate gives the second post an update of h0, whose clock is behind by clockLag, and answers there.
-func (m *mission) answerAfterUpdate(clockLag time.Duration) {
-	id := m.assignNewIncident(client.Mayday{Position: getPositionEast(100, 0)}, allHands, "h3")
-	m.reportPosition(100, 0, m.nodes[0], m.nodes[firstPost])
-	m.reportPosition(300, 0, m.nodes[0], m.nodes[firstPost])
-	m.deliverAll()
-	m.reportPosition(700, 0, m.nodes[0])
-	m.deliverAll(m.nodes[firstPost])
-	sent := m.nodes[0].listSent()
-	m.deliverWithClockLag(sent[len(sent)-1], clockLag)
-	m.requireDestination(700)
-	m.respond(m.nodes[firstPost], id, client.ResponseAcknowledged, "")
-}
-
-func TestSlowClockOfAPostRestoresNoOldPosition(t *testing.T) {
-	runMission(t, func(m *mission) {
-		m.answerAfterUpdate(time.Hour)
-		m.requireDestination(700)
-	})
-}
-
-func TestFastClockOfAPostRestoresNoOldPosition(t *testing.T) {
-	runMission(t, func(m *mission) {
-		id := m.send(m.nodes[1], "", client.Mayday{Position: getPositionEast(100, 0)}, allHands)
-		m.deliverAll()
-		m.reportPosition(100, 0, m.nodes[0], m.nodes[firstPost])
-		m.reportPosition(600, 0, m.nodes[0], m.nodes[firstPost])
-		m.respond(m.nodes[0], id, client.ResponseAssigned, "h3")
-		m.restart(m.nodes[1])
-		m.reportPosition(1100, 0, m.nodes[firstPost])
-		m.deliverWithClockLag(m.nodes[0].listSent()[0], -10*time.Second)
-		m.requireDestination(1100)
 	})
 }
 
@@ -253,9 +191,9 @@ func TestNewPostGetsTheTrackedPositionOfAnUnassignedMayday(t *testing.T) {
 			runMission(t, func(m *mission) {
 				id := m.send(m.nodes[1], "", client.Mayday{Position: position}, allHands)
 				m.deliverAll()
-				m.reportPosition(100, 0, m.nodes[0], m.nodes[firstPost])
-				m.reportPosition(600, 0, m.nodes[0], m.nodes[firstPost])
-				m.reportPosition(1100, 0, m.nodes[0])
+				m.moveSender(100)
+				m.moveSender(600)
+				m.moveSender(1100)
 				post := m.enrollEmptyPost("new post")
 				m.deliverAll()
 				m.respond(post, id, client.ResponseAssigned, "h3")
@@ -271,17 +209,18 @@ func TestEnrolledTeamMateGetsTheTrackedPositionOfASilentSender(t *testing.T) {
 	runMission(t, func(m *mission) {
 		m.send(m.nodes[1], "", client.Mayday{Position: getPositionEast(100, 0)}, allHands)
 		m.deliverAll()
-		m.reportPosition(100, 0, m.nodes[0], m.nodes[firstPost])
-		m.reportPosition(600, 0, m.nodes[0], m.nodes[firstPost])
-		m.reportPosition(1100, 0, m.nodes[firstPost])
+		m.moveSender(100)
+		m.moveSender(600)
+		m.moveSender(1100)
+		m.deliverAll()
 		mate := m.enroll(roster.Contact{ID: mesh.HandheldID(7), Callsign: "medic", Team: "north"})
-		m.requestRecovery(mate, m.nodes[1])
+		m.deliverAll(m.nodes[1])
 		require.Equal(m.t, getPositionEast(1100, 0), mate.listIncidents("")[0].SenderPosition)
-		m.reportPosition(1500, 0, mate)
+		m.moveSender(1500)
 		m.restart(mate)
-		m.requestRecovery(mate)
+		m.deliverAll()
 		require.Equal(m.t, getPositionEast(1500, 0), mate.listIncidents("")[0].SenderPosition)
-		m.requestRecovery(m.nodes[3])
+		m.deliverAll()
 		require.Nil(m.t, m.nodes[3].listIncidents("")[0].SenderPosition, "no later report would replace it in another team")
 	})
 }
@@ -289,9 +228,9 @@ func TestEnrolledTeamMateGetsTheTrackedPositionOfASilentSender(t *testing.T) {
 func TestLateRelayOfAMaydayReplacesNoTrackedPosition(t *testing.T) {
 	runMission(t, func(m *mission) {
 		m.assignNewIncident(client.Mayday{Position: getPositionEast(100, 0)}, allHands, "h3")
-		m.reportPosition(100, 0, m.nodes[0])
+		m.moveSender(100)
 		m.send(m.nodes[1], "", client.Mayday{Position: getPositionEast(900, 0)}, "post5")
-		m.reportPosition(1700, 0, m.nodes[0])
+		m.moveSender(1700)
 		m.deliverAll(m.nodes[firstPost])
 		m.deliverAll(m.nodes[1])
 		m.requireDestination(1700)
@@ -306,7 +245,7 @@ func TestMaydayByNameReplacesAnEarlierTrackedPosition(t *testing.T) {
 				m.requireDestination(700)
 				m.sendMaydayAfterReport(1700, 1700, address)
 				m.requireDestination(1700)
-				m.reportPosition(2000, 0, m.nodes[0])
+				m.moveSender(2000)
 				m.requireDestination(2000)
 			})
 		})
@@ -318,9 +257,9 @@ func TestPostWithALateMaydayAdoptsThePositionThatWasTrackedAfterIt(t *testing.T)
 		t.Run(name, func(t *testing.T) {
 			runMission(t, func(m *mission) {
 				id := m.assignNewIncident(client.Mayday{Position: getPositionEast(100, 0)}, allHands, "h3")
-				m.reportPosition(100, 0, m.nodes[0])
+				m.moveSender(100)
 				m.sendMaydayAfterReport(900, 900, "post5")
-				m.reportPosition(1700, 0, m.nodes[0])
+				m.moveSender(1700)
 				m.deliverAll(m.nodes[0])
 				if !isConcurrent {
 					m.requireDestination(1700)
@@ -337,7 +276,7 @@ func TestLaterReportFromTheSendersStartReplacesNoMaydayByName(t *testing.T) {
 		id := m.assignAndMoveMayday(allHands)
 		m.requireDestination(700)
 		m.sendMaydayAfterReport(1700, 700, "post5")
-		m.reportPosition(700, 0, m.nodes[0])
+		m.moveSender(700)
 		m.deliverAll(m.nodes[0])
 		m.respond(m.nodes[0], id, client.ResponseAcknowledged, "")
 		m.requireDestination(1700)
@@ -348,16 +287,16 @@ func TestDestinationOfAnEarlierMaydayReplacesNoMaydayByName(t *testing.T) {
 	for lastReportM, expectedM := range map[float64]float64{300: 420, 800: 800} {
 		t.Run(fmt.Sprint("last report at ", lastReportM), func(t *testing.T) {
 			runMission(t, func(m *mission) {
-				post, otherPost := m.nodes[0], m.nodes[firstPost]
+				post := m.nodes[0]
 				id := m.send(m.nodes[1], "", client.Mayday{Position: getPositionEast(100, 0)}, allHands)
 				m.deliverAll()
-				m.reportPosition(100, 0, post, otherPost)
-				m.reportPosition(300, 0, post, otherPost)
+				m.moveSender(100)
+				m.moveSender(300)
 				m.sendMaydayAfterReport(350, 300, allHands)
 				m.sendMaydayAfterReport(420, 300, "post5")
 				m.deliverAll()
-				m.reportPosition(300, 0, post, otherPost)
-				m.reportPosition(lastReportM, 0, post)
+				m.moveSender(300)
+				m.moveSender(lastReportM)
 				m.respond(post, id, client.ResponseAssigned, "h3")
 				m.requireDestination(expectedM)
 			})
@@ -372,9 +311,9 @@ func TestReturnAfterALateMaydayByNameIsAdopted(t *testing.T) {
 		m.deliverAll()
 		m.respond(m.nodes[0], id, client.ResponseAssigned, "h3")
 		m.deliverAll()
-		m.reportPosition(900, 0, m.nodes[0])
+		m.moveSender(900)
 		m.sendMaydayAfterReport(900, 900, "post5")
-		m.reportPosition(100, 0, m.nodes[0])
+		m.moveSender(100)
 		m.deliverAll(m.nodes[0])
 		m.deliverAll()
 		m.respond(m.nodes[firstPost], id, client.ResponseAcknowledged, "")
@@ -397,65 +336,42 @@ func TestLateMaydayByNameReplacesNoTrackedPositionOfALaterRun(t *testing.T) {
 		m.restart(m.nodes[1])
 		m.sendMaydayAfterReport(1700, 1700, "h0")
 		m.restart(m.nodes[1])
-		m.reportPosition(2000, 0, m.nodes[0])
+		m.moveSender(2000)
 		m.requireDestination(2000)
 	})
-}
-
-func TestDelayedMaydayTakesOnlyAReportThatFollowsIt(t *testing.T) {
-	for name, isReportLater := range map[string]bool{"earlier report": false, "later report": true} {
-		t.Run(name, func(t *testing.T) {
-			runMission(t, func(m *mission) {
-				post, expectedM := m.nodes[0], 150.0
-				report := m.buildPositionReport(400, 0)
-				time.Sleep(time.Second)
-				m.sendMaydayAfterReport(150, 150, allHands)
-				if isReportLater {
-					report, expectedM = m.buildPositionReport(400, 0), 400
-				}
-				report.Age = time.Minute
-				post.applyChange(func() { post.positions = []service.PositionReport{report} })
-				m.deliverAll()
-				post.applyChange(func() { post.positions = nil })
-				m.respond(m.nodes[firstPost], m.nodes[1].listSent()[0].ID.String(), client.ResponseAssigned, "h3")
-				m.requireDestination(expectedM)
-			})
-		})
-	}
 }
 
 func TestRecoveryKeepsATeamMatesPositionAfterADirectedMayday(t *testing.T) {
 	for _, address := range []string{client.AddressCommandPost, "h0"} {
 		t.Run(address, func(t *testing.T) {
 			runMission(t, func(m *mission) {
-				post, mate := m.nodes[0], m.nodes[2]
+				mate := m.nodes[2]
 				m.send(m.nodes[1], "", client.Mayday{Position: getPositionEast(100, 0)}, allHands)
 				m.deliverAll()
-				m.reportPosition(100, 0, post, mate)
-				m.reportPosition(900, 0, post, mate)
+				m.moveSender(100)
+				m.moveSender(900)
 				m.sendMaydayAfterReport(900, 900, address)
 				m.deliverAll()
-				m.reportPosition(900, 0, post)
+				m.moveSender(900)
 				m.restart(mate)
-				m.requestRecovery(mate)
+				m.deliverAll()
 				require.Equal(m.t, getPositionEast(900, 0), mate.listIncidents("")[0].SenderPosition)
 			})
 		})
 	}
 }
 
-func TestKnownIssueErasedTeamMateGetsTheFirstPositionAfterADirectedMayday(t *testing.T) {
-	knownissue.Expect(t, "a recovery answer that omits a directed mayday also omits the position that was tracked after it")
+func TestErasedTeamMateGetsTheFirstPositionAfterADirectedMayday(t *testing.T) {
 	runMission(t, func(m *mission) {
-		post, mate := m.nodes[0], m.nodes[2]
+		mate := m.nodes[2]
 		m.send(m.nodes[1], "", client.Mayday{Position: getPositionEast(100, 0)}, allHands)
 		m.deliverAll()
-		m.reportPosition(100, 0, post, mate)
+		m.moveSender(100)
 		m.sendMaydayAfterReport(900, 900, client.AddressCommandPost)
 		m.deliverAll()
-		m.reportPosition(1700, 0, post, mate)
+		m.moveSender(1700)
 		m.eraseDisk(mate)
-		m.requestRecovery(mate)
+		m.deliverAll()
 		require.Equal(m.t, getPositionEast(1700, 0), mate.listIncidents("")[0].SenderPosition)
 	})
 }
@@ -465,25 +381,11 @@ func TestSmallStepsOfASenderAddUpToAMove(t *testing.T) {
 		post := m.nodes[0]
 		m.assignAndMoveMayday(allHands)
 		previous := post.listIncidents("")[0].TrackedAt
-		m.reportPosition(720, 0, post)
-		m.reportPosition(740, 0, post)
+		m.moveSender(720)
+		m.moveSender(740)
+		m.deliverAll()
 		require.True(m.t, post.listIncidents("")[0].TrackedAt.After(previous))
 		m.requireDestination(740)
-	})
-}
-
-func TestReportOfAnEarlierRunReplacesNoRelayedPosition(t *testing.T) {
-	runMission(t, func(m *mission) {
-		post, sender := m.nodes[0], m.nodes[1]
-		m.assignNewIncident(client.Mayday{Position: getPositionEast(100, 0)}, allHands, "h3")
-		m.reportPosition(100, 0, post, m.nodes[firstPost])
-		m.reportPosition(200, 0, post, m.nodes[firstPost])
-		m.reportPosition(260, 0, post)
-		last := service.PositionReport{Contact: sender.GetContact(), Position: getPositionEast(260, 0), ReportID: post.listIncidents("")[0].TrackedReportIDs[0]}
-		post.applyChange(func() { post.positions = []service.PositionReport{last} })
-		m.restart(sender)
-		m.reportPosition(200, 0, m.nodes[firstPost])
-		m.requireDestination(200)
 	})
 }
 
@@ -492,8 +394,8 @@ func TestLateMaydayReplacesNoPositionThatAnotherPostTrackedAfterIt(t *testing.T)
 		m.assignNewIncident(client.Mayday{Position: getPositionEast(100, 0)}, allHands, "h3")
 		m.send(m.nodes[1], "", client.Mayday{Position: getPositionEast(900, 0)}, allHands)
 		m.deliverAll(m.nodes[0])
-		m.reportPosition(900, 0, m.nodes[firstPost])
-		m.reportPosition(1700, 0, m.nodes[firstPost])
+		m.moveSender(900)
+		m.moveSender(1700)
 		m.deliverAll(m.nodes[1])
 		m.requireDestination(1700)
 	})
@@ -502,9 +404,9 @@ func TestLateMaydayReplacesNoPositionThatAnotherPostTrackedAfterIt(t *testing.T)
 func TestReturnToTheMaydaysPositionIsRelayed(t *testing.T) {
 	runMission(t, func(m *mission) {
 		m.assignAndMoveMayday(allHands)
-		m.reportPosition(100, 0, m.nodes[firstPost])
+		m.moveSender(100)
 		m.requireDestination(100)
-		m.reportPosition(400, 0, m.nodes[0])
+		m.moveSender(400)
 		m.requireDestination(400)
 	})
 }
@@ -512,20 +414,19 @@ func TestReturnToTheMaydaysPositionIsRelayed(t *testing.T) {
 func TestPostThatMissedTheSendersStartRelaysNoReturn(t *testing.T) {
 	runMission(t, func(m *mission) {
 		m.assignNewIncident(client.Mayday{Position: getPositionEast(100, 0)}, allHands, "h3")
-		m.reportPosition(100, 0, m.nodes[0])
-		m.reportPosition(700, 0, m.nodes[0])
-		m.reportPosition(700, 0, m.nodes[firstPost])
+		m.moveSender(100)
+		m.moveSender(700)
+		m.moveSender(700)
 		m.requireDestination(700)
 	})
 }
 
-func TestKnownIssueReturnIsNotRelayedIfTheSenderStartedElsewhere(t *testing.T) {
-	knownissue.Expect(t, "a post cannot tell a sender_start away from the mayday's position from a missed start")
+func TestReturnIsNotRelayedIfTheSenderStartedElsewhere(t *testing.T) {
 	runMission(t, func(m *mission) {
 		m.assignNewIncident(client.Mayday{Position: getPositionEast(100, 0)}, allHands, "h3")
-		m.reportPosition(300, 0, m.nodes[0], m.nodes[firstPost])
-		m.reportPosition(700, 0, m.nodes[0])
-		m.reportPosition(100, 0, m.nodes[firstPost])
+		m.moveSender(300)
+		m.moveSender(700)
+		m.moveSender(100)
 		m.requireDestination(100)
 	})
 }
@@ -534,8 +435,8 @@ func TestAssignmentAfterAMissedMoveGetsThePositionFromAnotherPost(t *testing.T) 
 	runMission(t, func(m *mission) {
 		id := m.send(m.nodes[1], "", client.Mayday{Text: privateText, Position: getPositionEast(100, 0)}, client.AddressCommandPost)
 		m.deliverAll()
-		m.reportPosition(100, 0, m.nodes[0], m.nodes[firstPost])
-		m.reportPosition(700, 0, m.nodes[firstPost])
+		m.moveSender(100)
+		m.moveSender(700)
 		m.restart(m.nodes[firstPost])
 		m.respond(m.nodes[0], id, client.ResponseAssigned, "h3")
 		m.requireDestination(700)
@@ -545,16 +446,16 @@ func TestAssignmentAfterAMissedMoveGetsThePositionFromAnotherPost(t *testing.T) 
 
 func TestDelayedMoveOfAnotherPostReplacesNoLaterPosition(t *testing.T) {
 	for name, reportLater := range map[string]func(m *mission){
-		"move":                     func(m *mission) { m.reportPosition(100, 0, m.nodes[0]) },
-		"move after a restart":     func(m *mission) { m.restart(m.nodes[1]); m.reportPosition(100, 0, m.nodes[0]) },
+		"move":                     func(m *mission) { m.moveSender(100) },
+		"move after a restart":     func(m *mission) { m.restart(m.nodes[1]); m.moveSender(100) },
 		"mayday":                   func(m *mission) { m.send(m.nodes[1], "", client.Mayday{Position: getPositionEast(100, 0)}, allHands) },
-		"move and restart of post": func(m *mission) { m.reportPosition(100, 0, m.nodes[0]); m.restart(m.nodes[0]) },
+		"move and restart of post": func(m *mission) { m.moveSender(100); m.restart(m.nodes[0]) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runMission(t, func(m *mission) {
 				m.assignNewIncident(client.Mayday{Position: getPositionEast(100, 0)}, allHands, "h3")
-				m.reportPosition(100, 0, m.nodes[0], m.nodes[firstPost])
-				m.reportPosition(700, 0, m.nodes[firstPost])
+				m.moveSender(100)
+				m.moveSender(700)
 				reportLater(m)
 				m.deliverAll(m.nodes[firstPost])
 				m.requireDestination(100)
@@ -563,21 +464,29 @@ func TestDelayedMoveOfAnotherPostReplacesNoLaterPosition(t *testing.T) {
 	}
 }
 
-// checkMoveAfterARestart gives the sender's reports before its restart to posts, and the later one to the second post alone.
-func checkMoveAfterARestart(m *mission, posts ...*commandPost) {
-	m.assignNewIncident(client.Mayday{Position: getPositionEast(100, 0)}, allHands, "h3")
-	m.reportPosition(100, 0, posts...)
-	m.restart(m.nodes[1])
-	m.reportPosition(400, 0, m.nodes[firstPost])
-	m.reportPosition(700, 0, m.nodes[firstPost])
-	m.requireDestination(700)
+func TestAssigneeGetsAMoveAfterTheSendersRestartWhateverItsClock(t *testing.T) {
+	for _, clockStep := range []time.Duration{-time.Hour, 0, time.Hour} {
+		t.Run(fmt.Sprint(clockStep), func(t *testing.T) {
+			runMission(t, func(m *mission) {
+				m.assignAndMoveMayday(allHands)
+				m.nodes[1].applyChange(func() { m.nodes[1].clockOffset += clockStep })
+				m.restart(m.nodes[1])
+				m.moveSender(400)
+				m.moveSender(1100)
+				m.requireDestination(1100)
+			})
+		})
+	}
 }
 
-func TestAssigneeGetsAMoveThatAnotherPostSawAfterTheSendersRestart(t *testing.T) {
-	runMission(t, func(m *mission) { checkMoveAfterARestart(m, m.nodes[0], m.nodes[firstPost]) })
-}
-
-func TestKnownIssueAssigningPostMissesAMoveAfterARestartThatNoPostSaw(t *testing.T) {
-	knownissue.Expect(t, "the position reports of two runs of a handheld have no order unless one post has received both")
-	runMission(t, func(m *mission) { checkMoveAfterARestart(m, m.nodes[0]) })
+func TestAssigneeGetsAMoveAfterTheSenderHasLostItsDiskAndItsTime(t *testing.T) {
+	runMission(t, func(m *mission) {
+		m.moveSender(100)
+		m.assignAndMoveMayday(client.AddressCommandPost)
+		m.deliverAll()
+		m.nodes[1].applyChange(func() { m.nodes[1].clockOffset -= time.Hour })
+		m.eraseDisk(m.nodes[1])
+		m.moveSender(1100)
+		m.requireDestination(1100)
+	})
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/geo"
+	"github.com/vuhara/swarmnet/internal/mission/fold"
 	"github.com/vuhara/swarmnet/internal/mission/incident"
 )
 
@@ -53,7 +54,7 @@ func TestBatchIsOneItemAndIsClosedWithOneMessage(t *testing.T) {
 	}
 	grouped := p.listIncidents("group=batch&order=probability")
 	require.Len(t, grouped, 1)
-	require.Equal(t, incident.Batch{ID: "h1/flight", IncidentCount: findingCount, OpenCount: findingCount, LikelyCount: 70, Probability: grouped[0].Probability, Revision: findingCount}, *grouped[0].Batch)
+	require.Equal(t, fold.Batch{ID: "h1/flight", IncidentCount: findingCount, OpenCount: findingCount, LikelyCount: 70, Probability: grouped[0].Probability, Revision: findingCount}, *grouped[0].Batch)
 	var probabilities []float64
 	for offset := 0; offset < findingCount; offset += 50 {
 		for _, record := range p.listIncidents(fmt.Sprint("batch=h1/flight&order=probability&limit=50&offset=", offset)) {
@@ -79,7 +80,7 @@ func TestVerdictCanBeUndoneAndSurvivesAnAssignment(t *testing.T) {
 	p := newCommandPost(t, false)
 	id := p.receiveMessage(1, client.ContentTypeSurvivor, newFinding("a", "", 0, 0.9))
 	p.receiveMessage(1, client.ContentTypeSurvivor, newFinding("b", "", 100, 0.4))
-	require.Equal(t, incident.Totals{OpenSurvivorCount: 2, UnreviewedCount: 2, LikelyCount: 1, LikelyCursor: 1, AlarmProbability: incident.AlarmProbability}, p.getMap().Totals)
+	require.Equal(t, incident.Totals{OpenSurvivorCount: 2, UnreviewedCount: 2, LikelyCount: 1, LikelyCursor: 1, AlarmProbability: fold.AlarmProbability}, p.getMap().Totals)
 	require.Equal(t, http.StatusBadRequest, p.sendResponse(incident.ResponseRequest{Incident: id, Status: client.ResponseAcknowledged, Verdict: new(client.VerdictNotPerson)}))
 	for _, step := range []struct {
 		request       incident.ResponseRequest
@@ -114,7 +115,7 @@ func TestFootprintsShowTheSearchedGroundAndItsGap(t *testing.T) {
 	for _, westM := range []float64{-100, 20, 1000} { // the first two leave a gap of 20 m
 		scan := client.CoveredScan{JobID: fmt.Sprint(westM), CapturedAt: testTime, Quality: client.GroundGood}
 		for _, corner := range []geo.Point{{Y: -200}, {Y: 400}, {X: 100, Y: 400}, {X: 100, Y: -200}} {
-			scan.Footprint = append(scan.Footprint, *incident.UnprojectPoint(testOrigin, corner.Add(geo.Point{X: westM})))
+			scan.Footprint = append(scan.Footprint, *fold.UnprojectPoint(testOrigin, corner.Add(geo.Point{X: westM})))
 		}
 		coverage.Scans = append(coverage.Scans, scan, client.CoveredScan{JobID: "no footprint"})
 	}
@@ -141,6 +142,7 @@ func TestFootprintsShowTheSearchedGroundAndItsGap(t *testing.T) {
 	require.Equal(t, rings[0][0], rings[0][4])
 	require.Greater(t, rings[0][1][0], rings[0][0][0], "the ring is counterclockwise")
 
+	p.waitUntil("the stored ground is drawn", func() bool { return p.log.DrawCoverage(incident.Bounds{Right: 1, Top: 1}, 1).SearchedM2 == 3*100*600 })
 	view := p.log.DrawCoverage(incident.Bounds{Left: -400, Bottom: -400, Right: 400, Top: 400}, 100)
 	require.Equal(t, []float64{3 * 100 * 600, 20 * 600}, []float64{view.SearchedM2, view.GapM2})
 	for at, expected := range map[point]uint8{{X: -50, Y: 300}: 1, {X: 10, Y: 300}: 4, {X: 200, Y: 300}: 0, {X: -50, Y: -300}: 0} {

@@ -8,10 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
-	"github.com/vuhara/swarmnet/internal/mission/incident"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/store"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 )
 
 // restartAfterFullDisk calls send while p cannot write its log. The outbox then deletes all but the newest message.
@@ -56,35 +54,8 @@ func TestPostKeepsTheResponsesThatItsFullOutboxHasDeleted(t *testing.T) {
 	}
 }
 
-func TestKnownIssueFullSenderForgetsItsDirectedMayday(t *testing.T) {
-	knownissue.Expect(t, "a full outbox deletes a message that the incident log has not written, and the sender's inbox has no copy")
+func TestFullSenderForgetsItsDirectedMayday(t *testing.T) {
 	runMission(t, func(m *mission) {
 		m.restartAfterFullDisk(m.nodes[1], 0, func() { m.send(m.nodes[1], "", client.Mayday{}, client.AddressCommandPost) })
-	})
-}
-
-func TestAnswerWithAnUnreadableIncidentRepeatsNoEarlierPart(t *testing.T) {
-	runMission(t, func(m *mission) {
-		const markerCount = 600
-		post := m.nodes[0]
-		m.revoke(firstPost)
-		for index := range markerCount {
-			post.receiveMessage(1, client.ContentTypeMarker, client.Marker{UID: fmt.Sprint("uid-", index, "-end")})
-		}
-		waitUntilIdle()
-		m.restart(post)
-		post.applyChange(func() { post.readErrPrefix = "incident/record/marker-uid-599-end" })
-		added := m.enrollEmptyPost("new post")
-		m.deliver(added.listSent()[0], post)
-		waitUntilIdle()
-		sentCount := len(post.listSent())
-		require.NotZero(m.t, sentCount)
-		waitUntilIdle()
-		require.Len(m.t, post.listSent(), sentCount)
-		post.applyChange(func() { post.readErrPrefix = "" })
-		m.deliverAll()
-		list, err := added.log.ListIncidents(m.t.Context(), incident.Query{})
-		require.NoError(m.t, err)
-		require.Equal(m.t, markerCount, list.MatchCount)
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/mission/fold"
 	"github.com/vuhara/swarmnet/internal/mission/incident"
 	"github.com/vuhara/swarmnet/internal/mission/roster"
 	"github.com/vuhara/swarmnet/internal/protocol/telemetry"
@@ -14,7 +15,7 @@ import (
 
 const onTimeWindow = time.Minute
 
-type point = incident.Point
+type point = fold.Point
 
 func roundTo(value, step float64) float64 { return math.Round(value/step) / (1 / step) }
 
@@ -92,7 +93,7 @@ type sampleValues struct {
 func buildMapView(picture telemetry.Picture, roster *roster.Roster) *mapView {
 	a := analyzePicture(picture, roster)
 	view := &mapView{
-		Origin: *incident.UnprojectPoint(roster.Origin, geo.Point{}), HeardDroneCount: picture.LinkCount, IsCollecting: a.isCollecting(),
+		Origin: *fold.UnprojectPoint(roster.Origin, geo.Point{}), HeardDroneCount: picture.LinkCount, IsCollecting: a.isCollecting(),
 		UnheardDrones: []mesh.NodeID{}, IntervalS: roundTo(picture.Interval.Seconds(), 0.1),
 		BudgetBytesPerS: picture.BudgetBytesPerSecond, ReachM: a.reachM,
 		Drones: []droneView{}, Links: a.listLinks(), Handhelds: make([][5]int, 0, len(picture.Handhelds)), Samples: []sampleView{},
@@ -106,11 +107,11 @@ func buildMapView(picture telemetry.Picture, roster *roster.Roster) *mapView {
 	view.DroneCount = len(picture.Drones) + len(view.UnheardDrones)
 	view.HandheldCount = len(picture.Handhelds) + len(picture.Unheard) - len(view.UnheardDrones)
 	if picture.Fix.Valid {
-		view.CommandPost = new(incident.RoundPoint(picture.Fix.Position))
+		view.CommandPost = new(fold.RoundPoint(picture.Fix.Position))
 	}
 	for index, drone := range picture.Drones {
 		described := droneView{
-			ID: drone.ID, Velocity: incident.RoundPoint(drone.Fix.Velocity), AgeS: roundTo(drone.Age.Seconds(), 0.1), State: a.states[index],
+			ID: drone.ID, Velocity: fold.RoundPoint(drone.Fix.Velocity), AgeS: roundTo(drone.Age.Seconds(), 0.1), State: a.states[index],
 			Utilization: drone.Load.Utilization, HeldJobCount: drone.Load.HeldJobCount, HeldMessageCount: drone.Load.HeldMessageCount,
 			HandheldCount: len(drone.Handhelds), FreeStoreMiB: drone.Health.FreeStoreMiB, Version: drone.Health.Version, Faults: formatFaults(drone.Faults),
 		}
@@ -118,7 +119,7 @@ func buildMapView(picture telemetry.Picture, roster *roster.Roster) *mapView {
 			described.BatteryPercent = &drone.Health.BatteryPercent
 		}
 		if drone.Fix.Valid {
-			described.At = new(incident.RoundPoint(drone.Fix.Position))
+			described.At = new(fold.RoundPoint(drone.Fix.Position))
 		}
 		view.Drones = append(view.Drones, described)
 	}

@@ -10,7 +10,7 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/realtime"
-	"github.com/vuhara/swarmnet/internal/mission/incident"
+	"github.com/vuhara/swarmnet/internal/mission/fold"
 	"github.com/vuhara/swarmnet/internal/mission/roster"
 )
 
@@ -43,7 +43,7 @@ func getUID(contact roster.Contact) string {
 }
 
 func formatName(contact roster.Contact) string {
-	return incident.FormatName(contact.Callsign, contact.Handheld)
+	return fold.FormatName(contact.Callsign, contact.Handheld)
 }
 
 // findContact is the inverse of getUID.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/mission/fold"
 	"github.com/vuhara/swarmnet/internal/mission/incident"
 	"github.com/vuhara/swarmnet/internal/service"
 )
@@ -42,7 +43,7 @@ type alert struct {
 	IsMigrated bool `json:"migrated,omitempty"`
 }
 
-func (a alert) isNamedBy(mayday incident.MaydayMessage) bool {
+func (a alert) isNamedBy(mayday fold.MaydayMessage) bool {
 	if mayday.Origin == "" {
 		return a.IsMigrated && strings.Contains(mayday.Text, a.Text)
 	}
@@ -85,15 +86,15 @@ type emergencyState struct {
 	isOpen bool
 	alerts []alert
 	// other is the latest open mayday to all hands that no TAK device has raised, or nil. It counts as a further alert.
-	other *incident.MaydayMessage
+	other *fold.MaydayMessage
 	// located is the latest open mayday to all hands that has a position, or nil.
-	located *incident.MaydayMessage
+	located *fold.MaydayMessage
 	// directedIDs holds the open maydays that did not go to all hands, which a cancellation leaves open.
 	directedIDs []string
 }
 
-func newEmergencyState(stored []alert, open []*incident.Incident) emergencyState {
-	var maydays []incident.MaydayMessage
+func newEmergencyState(stored []alert, open []*fold.Incident) emergencyState {
+	var maydays []fold.MaydayMessage
 	for _, record := range open {
 		maydays = append(maydays, record.Maydays...)
 	}
@@ -122,7 +123,7 @@ func (e *emergencyState) applyAlert(changed alert, isCancel bool) bool {
 		e.alerts = slices.Delete(e.alerts, index, index+1)
 	case isCancel: // the emergency tool also cancels an alert that this gateway has no record of
 		return len(e.alerts) == 0 && e.other == nil && e.directedIDs == nil && strings.HasSuffix(changed.UID, emergencyUIDSuffix)
-	case index >= 0 && e.alerts[index].Text == changed.Text && (changed.Position == nil || !incident.HasMoved(e.alerts[index].Position, changed.Position)):
+	case index >= 0 && e.alerts[index].Text == changed.Text && (changed.Position == nil || !fold.HasMoved(e.alerts[index].Position, changed.Position)):
 		return false
 	case index >= 0:
 		changed.IsMigrated = e.alerts[index].IsMigrated
@@ -158,7 +159,7 @@ func (e *emergencyState) buildMayday(ended alert) client.Mayday {
 // refreshPosition takes the position of buildMayday. If that repeats the rescuer's own from an earlier mayday, it
 // returns present once the rescuer has moved since. Recipients keep the last known position if present is nil.
 func (e *emergencyState) refreshPosition(position *client.Position, changed alert, present *client.Position) *client.Position {
-	var earlier *incident.MaydayMessage
+	var earlier *fold.MaydayMessage
 	switch {
 	case position == nil || position == changed.Position:
 	case e.other != nil && position == e.other.Position:
@@ -171,7 +172,7 @@ func (e *emergencyState) refreshPosition(position *client.Position, changed aler
 	if earlier == nil {
 		return position
 	}
-	if incident.HasMoved(earlier.SenderStart, present) {
+	if fold.HasMoved(earlier.SenderStart, present) {
 		return present
 	}
 	return earlier.Position

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/mission/fold"
 	"github.com/vuhara/swarmnet/internal/mission/incident"
 	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/store"
@@ -25,7 +26,7 @@ import (
 const alertDetail, cancellationDetail = `<emergency type="911 Alert"/>`, `<emergency cancel="true"/>`
 
 // listOwnMaydays returns the open maydays of Alpha-1 once its gateway has handled the events of d.
-func listOwnMaydays(t *testing.T, swarm *inprocess.Swarm, d *testDevice) []*incident.Incident {
+func listOwnMaydays(t *testing.T, swarm *inprocess.Swarm, d *testDevice) []*fold.Incident {
 	d.awaitPong()
 	for {
 		open, err := swarm.Server.GetIncidentLog(swarm.GetHandheld(inprocess.Alpha1)).ListOwnMaydays(t.Context())
@@ -35,7 +36,7 @@ func listOwnMaydays(t *testing.T, swarm *inprocess.Swarm, d *testDevice) []*inci
 	}
 }
 
-func closeMayday(t *testing.T, swarm *inprocess.Swarm, record *incident.Incident) {
+func closeMayday(t *testing.T, swarm *inprocess.Swarm, record *fold.Incident) {
 	content, err := client.NewContent(client.Response{MessageIDs: record.MessageIDs, Sequence: 1, Status: client.ResponseClosed})
 	require.NoError(t, err)
 	post := swarm.Connect(inprocess.CommandPost)
@@ -300,7 +301,7 @@ func TestNewConnectionGetsEveryMarkerWhileAnOldOneMoves(t *testing.T) {
 	}
 	handheld := swarm.GetHandheld(inprocess.Alpha1)
 	require.Eventually(t, func() bool {
-		stored, err := handheld.Records.ReadRecords(t.Context(), []string{fmt.Sprint("incident/record/marker-", markerCount-1)})
+		stored, err := handheld.Records.ReadRecords(t.Context(), []string{fmt.Sprint("view/incident/marker-", markerCount-1)})
 		return err == nil && stored[0].Err == nil
 	}, inprocess.Timeout, 10*time.Millisecond)
 

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/mission/fold"
 	"github.com/vuhara/swarmnet/internal/mission/incident"
 	"github.com/vuhara/swarmnet/internal/mission/roster"
 	"github.com/vuhara/swarmnet/internal/service"
@@ -70,7 +71,7 @@ func (h *uidHistory) addUIDs(ctx context.Context, handheld service.User, current
 func (m *mapState) sendFindings(ctx context.Context) error {
 	s := m.session
 	clusters, omittedCount, err := s.incidents.ListClusters(ctx,
-		incident.Query{Kind: incident.KindSurvivor, Status: incident.StatusOpen, Group: incident.GroupBatch, Limit: maxFindingMarkers}, findingCellM)
+		incident.Query{Kind: fold.KindSurvivor, Status: incident.StatusOpen, Group: incident.GroupBatch, Limit: maxFindingMarkers}, findingCellM)
 	if err != nil {
 		return err
 	}
@@ -116,7 +117,7 @@ func (m *mapState) sendFindings(ctx context.Context) error {
 // withdrawals. TAK shows a repeated message ID once.
 func (m *mapState) sendUnlocatedFindings(ctx context.Context) error {
 	query := incident.Query{
-		Kind: incident.KindSurvivor, Status: incident.StatusOpen, IsUnlocated: true, MinProbability: incident.AlarmProbability, ChangedAfter: m.findingChangeCount,
+		Kind: fold.KindSurvivor, Status: incident.StatusOpen, IsUnlocated: true, MinProbability: fold.AlarmProbability, ChangedAfter: m.findingChangeCount,
 		Order: incident.OrderProbability, Group: incident.GroupBatch, Limit: maxUnlocatedFindings,
 	}
 	err := m.sendFindingChat(ctx, query)
@@ -131,7 +132,7 @@ func (m *mapState) sendFindingChat(ctx context.Context, query incident.Query) er
 	list, err := s.incidents.ListIncidents(ctx, query)
 	for _, record := range slices.Backward(list.Incidents) {
 		id, text, sender := record.ID, describeFinding(record), record.GetContact(s.handheld.GetRoster())
-		if record.State == incident.StateWithdrawn {
+		if record.State == fold.StateWithdrawn {
 			id, text = id+"-withdrawn", "Survivor report withdrawn. "+describeScan(record)+"."
 		}
 		if record.Batch != nil {
@@ -143,19 +144,19 @@ func (m *mapState) sendFindingChat(ctx context.Context, query incident.Query) er
 	}
 	if omittedCount := list.MatchCount - len(list.Incidents); err == nil && omittedCount > 0 && time.Since(m.unlocatedNoticeAt) >= repeatInterval {
 		m.unlocatedNoticeAt = time.Now()
-		err = s.writeEvent(newNotice(rand.Text(), fmt.Sprintf("The chat omits news of %s without a position. The rescuer page lists every finding.", incident.FormatCount(omittedCount, "likely finding"))))
+		err = s.writeEvent(newNotice(rand.Text(), fmt.Sprintf("The chat omits news of %s without a position. The rescuer page lists every finding.", fold.FormatCount(omittedCount, "likely finding"))))
 	}
 	return err
 }
 
 // convertFinding returns the marker of cluster, whose best incident is record. Only a likely one is red.
-func convertFinding(record *incident.Incident, cluster incident.Cluster) client.Marker {
+func convertFinding(record *fold.Incident, cluster incident.Cluster) client.Marker {
 	first := record.Sightings[0]
 	marker := client.Marker{
 		UID: findingUIDPrefix + first.SenderID.String() + "-" + first.JobID, Name: fmt.Sprintf("Survivor? x%d %s", record.DetectionCount, formatProbability(record.Probability)),
 		Position: record.Position, Color: yellowARGB, Remarks: describeFinding(record),
 	}
-	if cluster.Probability >= incident.AlarmProbability {
+	if cluster.Probability >= fold.AlarmProbability {
 		marker.Color = redARGB
 	}
 	if record.Verdict == client.VerdictPerson {
@@ -163,23 +164,23 @@ func convertFinding(record *incident.Incident, cluster incident.Cluster) client.
 	}
 	if cluster.Count > 1 {
 		marker.Name += fmt.Sprintf(" (+%d)", cluster.Count-1)
-		marker.Remarks += fmt.Sprintf(" The marker also stands for %s nearby or in the same batch; the rescuer page lists them.", incident.FormatCount(cluster.Count-1, "other finding"))
+		marker.Remarks += fmt.Sprintf(" The marker also stands for %s nearby or in the same batch; the rescuer page lists them.", fold.FormatCount(cluster.Count-1, "other finding"))
 	}
 	marker.Icon = "COT_MAPPING_SPOTMAP/" + typeSpotMarker + "/" + marker.Color
 	return marker
 }
 
-func describeScan(record *incident.Incident) string {
-	return strings.TrimSuffix("Scan by "+incident.FormatName(record.Callsign, record.Handheld)+" of "+record.Name, " of ")
+func describeScan(record *fold.Incident) string {
+	return strings.TrimSuffix("Scan by "+fold.FormatName(record.Callsign, record.Handheld)+" of "+record.Name, " of ")
 }
 
-func describeFinding(record *incident.Incident) string {
+func describeFinding(record *fold.Incident) string {
 	source := client.SurvivorReport{Position: record.Position, PositionSource: record.PositionSource}.DescribePosition()
 	if record.Position != nil && record.Position.UncertaintyM > 0 {
 		source += fmt.Sprintf(", within %.0f m", record.Position.UncertaintyM)
 	}
 	summary := fmt.Sprintf("Possible survivors: %d, probability %s from %s. %s. The position is %s.",
-		record.DetectionCount, formatProbability(record.Probability), incident.FormatCount(len(record.ListValidSightings()), "sighting"), describeScan(record), source)
+		record.DetectionCount, formatProbability(record.Probability), fold.FormatCount(len(record.ListValidSightings()), "sighting"), describeScan(record), source)
 	if record.Assignee != "" {
 		summary += " Assigned to " + record.Assignee + "."
 	}

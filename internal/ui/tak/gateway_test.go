@@ -151,8 +151,7 @@ func TestEmergenciesAndSurvivorReports(t *testing.T) {
 	require.Len(t, page.Deliveries, 2)
 	position := &client.Position{Latitude: 10.5, Longitude: 20.25}
 	mayday := page.Deliveries[0].Decode().(*client.Mayday)
-	require.Regexp(t, `^p-h0-[0-9a-f]+-\d+$`, mayday.LastReportID)
-	require.Equal(t, &client.Mayday{Text: "911 Alert", Position: position, SenderStart: position, LastReportID: mayday.LastReportID}, mayday)
+	require.Equal(t, &client.Mayday{Text: "911 Alert", Position: position, SenderStart: position}, mayday)
 
 	final, err := swarm.Connect(inprocess.Alpha1).RunJob(inprocess.NewContext(t), client.JobRequest{Input: sampledata.PersonImage, Name: "a.jpg", AllowLate: true})
 	require.NoError(t, err)

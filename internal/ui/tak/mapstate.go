@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/mission/fold"
 	"github.com/vuhara/swarmnet/internal/mission/incident"
 )
 
@@ -70,19 +71,19 @@ func (m *mapState) waitForChange(ctx context.Context, progress incident.Progress
 }
 
 // listChanged returns the incidents of kind that the device lacks, most recently changed first.
-func (m *mapState) listChanged(ctx context.Context, kind string) ([]*incident.Incident, error) {
+func (m *mapState) listChanged(ctx context.Context, kind string) ([]*fold.Incident, error) {
 	list, err := m.session.incidents.ListIncidents(ctx, incident.Query{Kind: kind, ChangedAfter: m.changeCount})
 	return list.Incidents, err
 }
 
 // sendEmergencies sends one event for each person whose mayday has changed: the open one, or else a cancellation.
 func (m *mapState) sendEmergencies(ctx context.Context) error {
-	changed, err := m.listChanged(ctx, incident.KindMayday)
+	changed, err := m.listChanged(ctx, fold.KindMayday)
 	if len(changed) == 0 || err != nil {
 		return err
 	}
-	open, err := m.session.incidents.ListIncidents(ctx, incident.Query{Kind: incident.KindMayday, Status: incident.StatusOpen})
-	incident.SortMaydays(open.Incidents)
+	open, err := m.session.incidents.ListIncidents(ctx, incident.Query{Kind: fold.KindMayday, Status: incident.StatusOpen})
+	fold.SortMaydays(open.Incidents)
 	self, isSent := m.session.handheld.GetContact().Address(), map[string]bool{}
 	for _, record := range changed {
 		if record.Address == self && !record.IsOpen() && m.isConnected && err == nil {
@@ -94,14 +95,14 @@ func (m *mapState) sendEmergencies(ctx context.Context) error {
 		isSent[record.Address] = true
 		// A device shows the emergency that it has raised itself. It may have any other from an earlier connection.
 		address := record.Address
-		needsEvent := func(other *incident.Incident) bool {
-			return other.Address == address && slices.ContainsFunc(other.Maydays, func(sent incident.MaydayMessage) bool { return !m.session.isOrigin(sent.Origin) })
+		needsEvent := func(other *fold.Incident) bool {
+			return other.Address == address && slices.ContainsFunc(other.Maydays, func(sent fold.MaydayMessage) bool { return !m.session.isOrigin(sent.Origin) })
 		}
 		mayday := &client.Mayday{Cancel: true}
 		if index := slices.IndexFunc(open.Incidents, needsEvent); index >= 0 {
 			record = open.Incidents[index]
 			mayday = &client.Mayday{Text: record.LatestText, Position: record.Position, PositionSource: record.PositionSource}
-			if record.PositionSource == incident.PositionSourceLastKnown {
+			if record.PositionSource == fold.PositionSourceLastKnown {
 				mayday.Text = "The position is the last known one. " + mayday.Text
 			}
 		}
@@ -115,7 +116,7 @@ func (m *mapState) sendEmergencies(ctx context.Context) error {
 
 // cancelOwnAlerts tells the device that the alerts that it raised in ended are over, so that it stops repeating them.
 // A new connection is not told, because the device may have raised them again in the meantime.
-func (m *mapState) cancelOwnAlerts(ctx context.Context, ended *incident.Incident) error {
+func (m *mapState) cancelOwnAlerts(ctx context.Context, ended *fold.Incident) error {
 	s, previousOrigin := m.session, m.cancelledOrigin
 	alerts, err := s.alerts.loadAlerts(ctx, s.handheld)
 	for _, raised := range alerts {
@@ -129,7 +130,7 @@ func (m *mapState) cancelOwnAlerts(ctx context.Context, ended *incident.Incident
 }
 
 func (m *mapState) sendMarkers(ctx context.Context) error {
-	changed, err := m.listChanged(ctx, incident.KindMarker)
+	changed, err := m.listChanged(ctx, fold.KindMarker)
 	revisions := map[string]uint64{}
 	for _, record := range slices.Backward(changed) {
 		revisions[record.ID] = record.Revision

@@ -67,6 +67,8 @@ type Options struct {
 	Adapt func(*service.Member)
 	// WrapStore may replace the store that all layers of a node use.
 	WrapStore func(store.Store) store.Store
+	// StoreBytes is the capacity of the store that all nodes share. Zero selects the default.
+	StoreBytes int64
 }
 
 // Swarm is three drones and four handhelds that all hear each other, with an HTTP API.
@@ -151,7 +153,7 @@ func (s *Swarm) addNodes() (closeNodes func() error) {
 	s.authority, s.keyrings = mission.Authority, nil
 	fileSystem, err := host.OpenDirectory(filepath.Join(s.directory, "store"))
 	require.NoError(s.t, err)
-	log, err := s.loop.OpenStoreWith(store.Config{FileSystem: fileSystem, Logger: Logger, ArchiveInterval: 5 * time.Second})
+	log, err := s.loop.OpenStoreWith(store.Config{FileSystem: fileSystem, Logger: Logger, CapacityBytes: s.Options.StoreBytes, ArchiveInterval: 5 * time.Second})
 	require.NoError(s.t, err)
 	nodes := s.newNodeSet()
 	for _, device := range devices {

@@ -51,8 +51,9 @@ func (c *Contract) ListPatterns(tags ...string) (patterns []string) {
 // CheckSchema requires the properties of a schema to be the JSON fields of value.
 func (c *Contract) CheckSchema(name string, value any) {
 	var fields []string
-	for _, field := range reflect.VisibleFields(reflect.TypeOf(value)) {
-		if key, _, _ := strings.Cut(field.Tag.Get("json"), ","); key != "" && key != "-" {
+	structure := reflect.TypeOf(value)
+	for _, field := range reflect.VisibleFields(structure) {
+		if key, _, _ := strings.Cut(field.Tag.Get("json"), ","); key != "" && structure.Field(field.Index[0]).Tag.Get("json") != "-" && key != "-" {
 			fields = append(fields, key)
 		}
 	}

@@ -1,0 +1,187 @@
+package fold
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/mission/event"
+	"github.com/vuhara/swarmnet/internal/protocol/message"
+)
+
+// ReferencePrefix precedes the first root of its action in the ID of a KindReference.
+const ReferencePrefix = "reference-"
+
+// Action is a client.Response in the history of an incident.
+type Action struct {
+	MessageID       string                `json:"message_id"`
+	Callsign        string                `json:"callsign"`    // of the command post
+	MessageIDs      []string              `json:"message_ids"` // those of the incident that the response named
+	Sequence        uint32                `json:"sequence"`
+	Status          client.ResponseStatus `json:"status"`
+	Verdict         client.Verdict        `json:"verdict,omitempty"`
+	Assignee        string                `json:"assignee,omitempty"`
+	AssigneeAddress string                `json:"assignee_address,omitempty"`
+	Text            string                `json:"text,omitempty"`
+	RequestDigest   string                `json:"request_digest,omitempty"`
+	SentAt          time.Time             `json:"sent_at"`
+}
+
+func isClosure(action *event.Record) bool {
+	return action != nil && action.Status == client.ResponseClosed
+}
+
+// getWinner returns the highest action that names the root id, or nil. It gives the root its status.
+func (f *folder) getWinner(id message.ID) *event.Record {
+	for _, decision := range slices.Backward(f.decisions[id]) {
+		if decision.Kind == event.KindAction {
+			return decision
+		}
+	}
+	return nil
+}
+
+func (f *folder) isNamedBy(id message.ID, decision *event.Record) bool {
+	return slices.Contains(f.decisions[id], decision)
+}
+
+// selectDeciding returns the winner of one of roots, or nil. An open action beats a closure. One that no other has
+// replaced for any root comes next, then one with an assignee, so that no assignee works on what a post shows as unassigned.
+func (f *folder) selectDeciding(roots []*event.Record) (deciding *event.Record) {
+	var winners, replaced []*event.Record
+	for _, root := range roots {
+		winner := f.getWinner(root.ID)
+		if winner != nil && !slices.Contains(winners, winner) {
+			winners = append(winners, winner)
+		}
+		for _, decision := range f.decisions[root.ID] {
+			if decision != winner && !isClosure(winner) {
+				replaced = append(replaced, decision)
+			}
+		}
+	}
+	getRank := func(action *event.Record) int {
+		return -slices.Index([]bool{!isClosure(action) && !slices.Contains(replaced, action) && action.Assignee != "", !isClosure(action), true}, true)
+	}
+	for _, winner := range winners {
+		if deciding == nil || cmp.Or(cmp.Compare(getRank(winner), getRank(deciding)), event.Compare(&winner.Event, &deciding.Event)) > 0 {
+			deciding = winner
+		}
+	}
+	return deciding
+}
+
+// applyActions derives the history, status, assignee and verdict of record, and returns the deciding action or nil.
+// isHandled reports whether the command posts have seen all that roots say. If not, the status is new, and a closure has no effect.
+func (f *folder) applyActions(record *Incident, roots []*event.Record, isHandled func(deciding *event.Record) bool) (deciding *event.Record) {
+	deciding = f.selectDeciding(roots)
+	var actions []*event.Record
+	namedIDs, isConfirmed := map[*event.Record][]string{}, false
+	for _, root := range roots {
+		for _, decision := range f.decisions[root.ID] {
+			if decision.Kind == event.KindAction {
+				if namedIDs[decision] == nil && decision != deciding {
+					actions = append(actions, decision)
+				}
+				namedIDs[decision], record.Cursor = append(namedIDs[decision], root.ID.String()), max(record.Cursor, decision.Cursor)
+			}
+		}
+		winner := f.getWinner(root.ID)
+		isConfirmed = isConfirmed || winner != nil && !isClosure(winner) && winner.Verdict == client.VerdictPerson
+	}
+	if deciding == nil {
+		return nil
+	}
+	slices.SortFunc(actions, func(a, b *event.Record) int { return event.Compare(&a.Event, &b.Event) })
+	for _, action := range append(actions[max(0, len(actions)+1-maxIncidentActions):], deciding) {
+		body := decodeBody[client.Response](action)
+		record.Actions = append(record.Actions, Action{
+			MessageID: action.ID.String(), Callsign: f.Roster.GetContact(action.GetAuthor()).Callsign, MessageIDs: namedIDs[action], Sequence: uint32(action.Clock),
+			Status: action.Status, Verdict: action.Verdict, Assignee: action.Assignee, AssigneeAddress: action.AssigneeAddress,
+			Text: body.Text, RequestDigest: body.RequestDigest, SentAt: GetValidTime(action.SentAt),
+		})
+		if action == deciding {
+			record.AssignedPosition = getValidPosition(cmp.Or(body.SenderPosition, body.Position))
+		}
+	}
+	if isHandled(deciding) {
+		record.Status = deciding.Status
+	} else if isClosure(deciding) {
+		record.AssignedPosition = nil
+		return nil
+	}
+	record.Verdict, record.Assignee, record.AssigneeAddress = deciding.Verdict, deciding.Assignee, deciding.AssigneeAddress
+	if isConfirmed {
+		record.Verdict = client.VerdictPerson
+	}
+	return deciding
+}
+
+// applyBriefing describes the otherwise complete record to the assignee of deciding, which may be nil.
+// locatingID is the root that gives the position.
+func (f *folder) applyBriefing(record *Incident, deciding *event.Record, locatingID message.ID) {
+	if deciding == nil {
+		return
+	}
+	if record.Position == nil && record.AssignedPosition != nil { // the post had it from a position report
+		record.Position, record.PositionSource, record.PositionAt = record.AssignedPosition, PositionSourceLastKnown, GetValidTime(deciding.SentAt)
+	}
+	if record.Assignee == "" {
+		return
+	}
+	record.Briefing = &Briefing{
+		Subject: record.PrependTitle(record.Text), Position: record.Position, PositionSource: record.PositionSource, SenderPosition: record.SenderPosition,
+		TrackedAt: record.TrackedAt, EndState: record.GetEndState(), MessageID: deciding.ID.String(), MessageIDs: record.MessageIDs,
+	}
+	movingID := cmp.Or(record.PositionID, locatingID)
+	if !f.isNamedBy(movingID, deciding) && (deciding.Body == nil || HasMoved(record.AssignedPosition, record.GetDestination())) {
+		record.Briefing.MessageID = movingID.String()
+	}
+	record.IsGranted, record.TeamChangeCount = true, deciding.TeamChangeCount
+	for _, id := range append(event.ParseIDs(record.MessageIDs...), record.PositionID) {
+		isGranted := id == message.ID{}
+		for _, decision := range f.decisions[id] {
+			if decision == deciding || decision.ActionID == deciding.ID {
+				isGranted = isGranted || decision.Grants(f.getWinner(id))
+				record.NoticeDigests = getUnion(record.NoticeDigests, []string{decision.NoticeDigest})
+			}
+		}
+		record.IsGranted = record.IsGranted && isGranted
+	}
+	slices.Sort(record.NoticeDigests)
+}
+
+// foldReferences returns a KindReference for each assignment of which this handheld has no root. It lets the assignee
+// start before a repair has brought the roots.
+func (f *folder) foldReferences(sorted []*event.Record) (references []*Incident) {
+	isFolded := map[message.ID]bool{}
+	for _, assignment := range slices.Backward(sorted) {
+		if assignment.Kind != event.KindAction || assignment.Assignee == "" || assignment.Body == nil || len(assignment.Names) == 0 {
+			continue
+		}
+		if slices.ContainsFunc(assignment.Names, func(id message.ID) bool { return isFolded[id] || f.byID[id] != nil }) {
+			continue
+		}
+		roots := make([]*event.Record, len(assignment.Names))
+		for index, id := range assignment.Names {
+			header := event.Event{ID: id, SentAt: assignment.SentAt, Scopes: assignment.Scopes}
+			roots[index], isFolded[id] = &event.Record{Event: header, ReceivedAt: assignment.ReceivedAt, Cursor: assignment.Cursor, IsAddressed: true}, true
+		}
+		record, body := f.newIncident(KindReference, roots...), decodeBody[client.Response](assignment)
+		record.ID, record.MessageIDs, record.Sender = ReferencePrefix+record.ID, event.FormatIDs(assignment.Names), NewSender(f.Roster, &assignment.Event)
+		record.IsPrivate, record.IsAllHands = true, false
+		f.applyActions(record, roots, func(*event.Record) bool { return true })
+		record.Briefing = &Briefing{
+			Subject: body.Subject, Position: getValidPosition(body.Position), PositionSource: body.PositionSource, SenderPosition: getValidPosition(body.SenderPosition),
+			MessageID: record.GetDecidingAction().MessageID, MessageIDs: record.MessageIDs,
+		}
+		if slices.ContainsFunc(f.decisions[assignment.Names[0]], func(decision *event.Record) bool { return decision.Has(event.End) }) {
+			if record.Briefing.EndState = StateCancelled; !body.IsMayday {
+				record.Briefing.EndState = StateWithdrawn
+			}
+		}
+		references = append(references, record)
+	}
+	return references
+}

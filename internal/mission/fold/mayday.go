@@ -1,0 +1,255 @@
+package fold
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/base/ordered"
+	"github.com/vuhara/swarmnet/internal/mission/event"
+	"github.com/vuhara/swarmnet/internal/protocol/message"
+)
+
+// maxMaydayTextBytes bounds the texts of one incident, and shortenedTextBytes a middle one beyond that.
+const maxMaydayTextBytes, shortenedTextBytes = 2 * message.MaxBodyBytes, 1000
+
+// MaydayMessage is one mayday; see client.Mayday.
+type MaydayMessage struct {
+	ID             string           `json:"id"`
+	After          []string         `json:"after,omitempty"` // the latest open mayday of each run of the sender that it follows
+	Text           string           `json:"text,omitempty"`
+	Position       *client.Position `json:"position,omitempty"`
+	PositionSource string           `json:"position_source,omitempty"`
+	SenderStart    *client.Position `json:"sender_start,omitempty"`
+	IsAllHands     bool             `json:"all_hands,omitempty"`
+	Origin         string           `json:"origin,omitempty"` // see event.Record
+	SentAt         time.Time        `json:"sent_at"`
+	ReceivedAt     time.Time        `json:"received_at"`
+	RepeatedAt     time.Time        `json:"repeated_at,omitzero"` // the sending time of the repeat that brought it
+}
+
+// precedes reports whether the mayday earlier is known to have been sent before later. Neither precedes the other
+// if their sender has lost its disk between them.
+func precedes(earlier, later message.ID, after []message.ID) bool {
+	if earlier.Sender == later.Sender {
+		return earlier.Sequence < later.Sequence
+	}
+	return slices.ContainsFunc(after, func(named message.ID) bool {
+		return named.Sender == earlier.Sender && named.Sequence >= earlier.Sequence
+	})
+}
+
+// SortMaydays puts each person's later incident before an earlier one, which a command post may have reopened.
+// The others keep their indexes.
+func SortMaydays(records []*Incident) {
+	indexes := map[string][]int{}
+	for index, record := range records {
+		for _, other := range indexes[record.Address] {
+			listed, latest := getLast(records[other].Maydays), getLast(records[index].Maydays)
+			if ids := event.ParseIDs(listed.ID, latest.ID); records[index].IsOpen() && len(ids) == 2 && precedes(ids[0], ids[1], event.ParseIDs(latest.After...)) {
+				records[other], records[index] = records[index], records[other]
+			}
+		}
+		indexes[record.Address] = append(indexes[record.Address], index)
+	}
+}
+
+// foldMaydays takes the maydays and cancellations of one person. Maydays share an incident if they have the same
+// audience, the same cancellation or none, and no closure lies between them.
+func (f *folder) foldMaydays(topic []*event.Record) (incidents []*Incident) {
+	type groupKey struct {
+		audience     string
+		cancellation *event.Record
+	}
+	var groups ordered.Map[groupKey, []*event.Record]
+	cancellations := slices.DeleteFunc(slices.Clone(topic), func(record *event.Record) bool { return record.Kind != event.KindCancellation })
+	for _, mayday := range topic {
+		if mayday.Kind == event.KindMayday {
+			key := groupKey{audience: getAudienceKey(mayday)}
+			if index := slices.IndexFunc(cancellations, func(candidate *event.Record) bool { return candidate.Cancels(&mayday.Event) }); index >= 0 {
+				key.cancellation = cancellations[index]
+			}
+			groups.Set(key, append(groups.Get(key), mayday))
+		}
+	}
+	for key, maydays := range groups.All() {
+		start := 0
+		for index := range maydays {
+			if index == len(maydays)-1 || f.endsIncident(maydays[index], maydays[index+1:]) {
+				incidents, start = append(incidents, f.foldEmergency(maydays[start:index+1], key.cancellation)), index+1
+			}
+		}
+	}
+	return incidents
+}
+
+// endsIncident reports whether a closure separates mayday from later. A reopened mayday takes only one that an action has
+// named with it, or whose sender knew it to be open, because any other may have an assignee of its own.
+func (f *folder) endsIncident(mayday *event.Record, later []*event.Record) bool {
+	namesLater := func(action *event.Record) bool {
+		return slices.ContainsFunc(later, func(other *event.Record) bool { return f.isNamedBy(other.ID, action) })
+	}
+	if winner := f.getWinner(mayday.ID); isClosure(winner) {
+		return !namesLater(winner)
+	}
+	decisions := f.decisions[mayday.ID]
+	return slices.ContainsFunc(decisions, isClosure) && !slices.Contains(later[0].Except, mayday.ID) &&
+		!slices.ContainsFunc(decisions, func(action *event.Record) bool { return action.Kind == event.KindAction && namesLater(action) })
+}
+
+// areMaydaysHandled reports whether an action names each of maydays, or one that is known to follow it.
+func (f *folder) areMaydaysHandled(maydays []*event.Record) bool {
+	for index, mayday := range slices.Backward(maydays) {
+		follows := func(later *event.Record) bool { return precedes(mayday.ID, later.ID, later.Names) }
+		if f.getWinner(mayday.ID) == nil && !slices.ContainsFunc(maydays[index+1:], follows) {
+			return false
+		}
+	}
+	return true
+}
+
+func newMaydayMessage(root *event.Record) MaydayMessage {
+	body := decodeBody[client.Mayday](root)
+	mayday := MaydayMessage{
+		ID: root.ID.String(), After: event.FormatIDs(root.Names), Text: body.Text, Position: getValidPosition(body.Position), SenderStart: getValidPosition(body.SenderStart),
+		IsAllHands: slices.Contains(root.Scopes, event.All), Origin: root.Origin, SentAt: GetValidTime(root.SentAt), ReceivedAt: root.ReceivedAt, RepeatedAt: root.RepeatedAt,
+	}
+	if body.PositionSource == client.PositionSourcePairedHandheld || body.PositionSource == PositionSourceLastKnown {
+		mayday.PositionSource = body.PositionSource
+	}
+	return mayday
+}
+
+// foldEmergency returns the one incident of maydays. cancellation is nil unless it has ended.
+func (f *folder) foldEmergency(maydays []*event.Record, cancellation *event.Record) *Incident {
+	record, locating := f.newIncident(KindMayday, maydays...), maydays[0]
+	for _, root := range maydays {
+		mayday := newMaydayMessage(root)
+		if record.locateMayday(mayday) {
+			locating, record.LocatedClock = root, root.Clock
+		}
+		if readers := f.listReaders(root); !slices.Equal(readers, record.Readers) {
+			if record.MaydayReaders == nil {
+				record.MaydayReaders = map[string][]string{}
+			}
+			record.MaydayReaders[mayday.ID] = readers
+		}
+		if mayday.RepeatedAt.After(record.RepeatedAt) {
+			record.RepeatedAt = mayday.RepeatedAt
+		}
+		record.Maydays = append(record.Maydays, mayday)
+		if len(record.Maydays) > MaxIncidentMessages {
+			record.removeMiddleMayday()
+		}
+	}
+	for index := 1; index < len(record.Maydays)-1 && countTextBytes(record.Maydays) > maxMaydayTextBytes; index++ {
+		record.Maydays[index].Text = TruncateMiddle(record.Maydays[index].Text, shortenedTextBytes)
+	}
+	for _, mayday := range record.Maydays {
+		record.MessageIDs = append(record.MessageIDs, mayday.ID)
+	}
+	record.summarizeTexts()
+	if cancellation != nil {
+		record.State, record.EndedAt, record.Cursor = StateCancelled, cancellation.ReceivedAt, max(record.Cursor, cancellation.Cursor)
+	}
+	deciding := f.applyActions(record, maydays, func(*event.Record) bool { return f.areMaydaysHandled(maydays) })
+	end := cmp.Or(cancellation, deciding, &event.Record{})
+	if record.Status == client.ResponseClosed {
+		end = deciding
+	}
+	f.applyPosition(record, locating.Clock, end.PositionID)
+	f.applyBriefing(record, deciding, locating.ID)
+	return record
+}
+
+// locateMayday takes the maydays in order, and reports whether mayday gives the position. A phone's own earlier
+// position beats that of its handheld.
+func (i *Incident) locateMayday(mayday MaydayMessage) bool {
+	hasOwnPosition := i.Position != nil && i.PositionSource != client.PositionSourcePairedHandheld
+	if mayday.Position != nil && (mayday.PositionSource != client.PositionSourcePairedHandheld || !hasOwnPosition) {
+		i.Position, i.PositionSource, i.PositionAt, i.SenderStart = mayday.Position, mayday.PositionSource, mayday.ReceivedAt, mayday.SenderStart
+		return true
+	}
+	if hasOwnPosition {
+		i.PositionSource = PositionSourceLastKnown
+	}
+	return false
+}
+
+// removeMiddleMayday moves the text of one mayday to the first of the same channel, source and readers. The first and the
+// latest of each stay: one identifies the incident, and a gateway needs the other.
+func (i *Incident) removeMiddleMayday() {
+	for index, removed := range i.Maydays {
+		isSimilar := func(other MaydayMessage) bool {
+			return other.IsAllHands == removed.IsAllHands && (other.Origin == "") == (removed.Origin == "") && slices.Equal(i.MaydayReaders[other.ID], i.MaydayReaders[removed.ID])
+		}
+		if first := slices.IndexFunc(i.Maydays[:index], isSimilar); first >= 0 && slices.ContainsFunc(i.Maydays[index+1:], isSimilar) {
+			i.Maydays[first].Text = TruncateMiddle(joinTexts([]MaydayMessage{i.Maydays[first], removed}), message.MaxBodyBytes)
+			i.Maydays, i.RootIDs = slices.Delete(i.Maydays, index, index+1), append(i.RootIDs, removed.ID)
+			return
+		}
+	}
+}
+
+func (i *Incident) summarizeTexts() {
+	i.Text, i.LatestText = TruncateMiddle(joinTextsWithLatest(i.Maydays), maxMaydayTextBytes), ""
+	for _, mayday := range i.Maydays {
+		i.LatestText = cmp.Or(mayday.Text, i.LatestText)
+	}
+}
+
+// RestrictToReader returns the incident without the texts of the maydays that isReader rejects by their readers.
+func (i *Incident) RestrictToReader(isReader func(readers []string) bool) *Incident {
+	if i.MaydayReaders == nil {
+		return i
+	}
+	view := *i
+	view.Maydays = slices.Clone(i.Maydays)
+	for index, mayday := range view.Maydays {
+		if readers, isRestricted := i.MaydayReaders[mayday.ID]; isRestricted && !isReader(readers) {
+			view.Maydays[index].Text = ""
+		}
+	}
+	view.summarizeTexts()
+	if i.Briefing != nil {
+		view.Briefing = new(*i.Briefing)
+		view.Briefing.Subject = view.PrependTitle(view.Text)
+	}
+	return &view
+}
+
+// GetSharedText returns the texts that all hands have received. A response may quote no others.
+func (i *Incident) GetSharedText() string {
+	return joinTextsWithLatest(slices.DeleteFunc(slices.Clone(i.Maydays), func(mayday MaydayMessage) bool { return !mayday.IsAllHands }))
+}
+
+// joinTexts returns the distinct texts of maydays, each on its own line.
+func joinTexts(maydays []MaydayMessage) (joined string) {
+	for _, mayday := range maydays {
+		if !strings.Contains("\n"+joined+"\n", "\n"+mayday.Text+"\n") {
+			joined = strings.Trim(joined+"\n"+mayday.Text, "\n")
+		}
+	}
+	return joined
+}
+
+func countTextBytes(maydays []MaydayMessage) (sizeBytes int) {
+	for _, mayday := range maydays {
+		sizeBytes += len(mayday.Text)
+	}
+	return sizeBytes
+}
+
+// joinTextsWithLatest is joinTexts, but ends with the latest text even if that repeats an earlier one.
+func joinTextsWithLatest(maydays []MaydayMessage) string {
+	joined, latest := joinTexts(maydays), ""
+	for _, mayday := range maydays {
+		latest = cmp.Or(strings.Trim(mayday.Text, "\n"), latest)
+	}
+	if strings.HasSuffix("\n"+joined, "\n"+latest) {
+		return joined
+	}
+	return joined + "\n" + latest
+}

@@ -1,0 +1,254 @@
+package replica
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/base/ordered"
+	"github.com/vuhara/swarmnet/internal/base/wire"
+	"github.com/vuhara/swarmnet/internal/mission/event"
+	"github.com/vuhara/swarmnet/internal/mission/roster"
+	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/store"
+)
+
+// maxNamedRuns keeps the header of a mayday or a cancellation within a message to all hands. A further cancellation
+// ends the maydays of earlier runs.
+const maxNamedRuns = 64
+
+// Options holds the parts of an event that its message does not show.
+type Options struct {
+	Origin string // see event.Record
+	// SenderStart is the position that is reported for the sender of a mayday.
+	SenderStart *client.Position
+	// KnownMaydayIDs, unless it is nil, makes a cancellation leave the sender's other open maydays open.
+	KnownMaydayIDs []string
+	// MinClock puts a position after the messages that it locates, and an update after the actions that its author knows.
+	MinClock uint64
+	// The remaining fields belong to a response. Its message carries the events of AttachedIDs and their ends, as far as they fit.
+	PositionID   message.ID
+	NoticeDigest string
+	IsBatch      bool
+	AttachedIDs  []message.ID
+}
+
+// author is the state with which a replica makes its own events.
+type author struct {
+	// pending holds the own events from their signing until the replica has them.
+	pending   ordered.Map[message.ID, *event.Record]
+	lastClock uint64
+	// cancellations holds, by phone, the latest cancellation of this run that is meant for all earlier maydays.
+	cancellations map[string]message.Request
+}
+
+// IsCopy reports whether request repeats an earlier message, whose ID is then its Address.
+func IsCopy(request message.Request) bool {
+	_, err := message.ParseID(request.Address)
+	return err == nil
+}
+
+// Prepare returns request with the fields that the handheld adds to its body, and with the BuildEvent that signs its
+// event. It changes nothing, and reads the store; see store.Store.Prefetch. Other requests are returned as they are.
+func (r *Replica) Prepare(request message.Request, options Options) (message.Request, error) {
+	content, isCopy := request.Content, IsCopy(request)
+	if !isCopy {
+		content.Body = setFields(content.Body, stampedFields[content.ContentType], nil)
+	}
+	e, _, isEvent := event.Describe(content)
+	// A copy carries the event of its original. Only a report with other pictures needs one of its own.
+	if isCopy && (e.Kind != event.KindSighting || request.Event != nil && event.ReadRecord(wire.NewReader(request.Event)).RestoreBody(request.Body) != nil) {
+		return request, nil
+	}
+	if request.Content = content; !isEvent {
+		return request, nil
+	}
+	t, contacts := r.beginTransaction(), r.config.GetRoster()
+	e.ID.Sender.ID, e.Team, e.PositionID, e.NoticeDigest = r.self, contacts.GetContact(r.self).Team, options.PositionID, options.NoticeDigest
+	e.Scopes = event.ListRequestScopes(contacts, r.self, request, &e)
+	if options.IsBatch {
+		e.Traits |= event.Batch
+	}
+	if !e.IsDecision() {
+		e.Clock = r.getNextClock(t, &e)
+	}
+	e.Clock = max(e.Clock, options.MinClock)
+	switch e.Kind {
+	case event.KindMayday, event.KindCancellation:
+		r.prepareMayday(t, &e, &request, options)
+	case event.KindMarker:
+		addField(&request, "version", e.Clock)
+	}
+	attached := listAttachments(t, options.AttachedIDs)
+	request.BuildEvent = func(id message.ID, sentAt time.Time) ([]byte, []store.Operation) {
+		e.ID, e.SentAt = id, sentAt
+		return r.signEvent(e, request, options, attached)
+	}
+	// A mayday does not wait for a failing disk. Without its names it only loses its order among earlier runs.
+	if t.err != nil && e.Kind != event.KindMayday && e.Kind != event.KindMessage {
+		return request, fmt.Errorf("read the mission log: %w", t.err)
+	}
+	return request, nil
+}
+
+// addField leaves a body as it is if the field would exceed the limit of its message.
+func addField(request *message.Request, name string, value any) {
+	body := SetField(request.Body, name, value)
+	if len(body) <= message.MaxAllHandsBodyBytes || len(body) <= message.MaxBodyBytes && request.Channel != message.AllHands {
+		request.Body = body
+	}
+}
+
+// getNextClock orders a person's maydays, urgent messages and positions with each other, and the edits of a marker.
+func (r *Replica) getNextClock(t *transaction, e *event.Event) uint64 {
+	clock := max(r.author.lastClock+1, uint64(max(0, r.getWallTime().UnixMilli())))
+	topics := []string{event.GetMaydayTopic(e.GetAddress()), event.GetPositionTopic(e.GetAddress())}
+	if e.Kind == event.KindMarker {
+		topics = []string{e.GetTopic()}
+	} else if e.Has(event.Bulk) {
+		topics = nil
+	}
+	for _, pending := range r.author.pending.All() {
+		if pending.Kind == event.KindMarker && pending.Key == e.Key {
+			clock = max(clock, pending.Clock+1)
+		}
+	}
+	for _, topic := range topics {
+		for _, entry := range t.getLinks(topic) {
+			clock = max(clock, entry.clock+1)
+		}
+	}
+	return clock
+}
+
+// listOwnMaydayEvents returns the events of the maydays of phone, including the pending ones.
+func (r *Replica) listOwnMaydayEvents(t *transaction, phone string) []*event.Record {
+	topic := event.GetMaydayTopic(roster.Contact{ID: r.self, Phone: phone}.Address())
+	ids := t.listLinkedIDs(topic)
+	records := t.listRelated(ids)
+	for id, pending := range r.author.pending.All() {
+		if pending.GetTopic() == topic && !slices.Contains(ids, id) {
+			records = append(records, pending)
+		}
+	}
+	return records
+}
+
+// prepareMayday makes a mayday or a cancellation name the latest mayday of each run that no cancellation has ended.
+func (r *Replica) prepareMayday(t *transaction, e *event.Event, request *message.Request, options Options) {
+	records := r.listOwnMaydayEvents(t, e.Phone)
+	slices.SortFunc(records, func(a, b *event.Record) int { return event.Compare(&b.Event, &a.Event) })
+	earlierIDs := slices.DeleteFunc(event.ParseIDs(options.KnownMaydayIDs...), func(id message.ID) bool { return id.Sender.ID != r.self || t.getEvent(id) != nil })
+	for _, record := range records {
+		switch {
+		case record.Kind == event.KindPosition && e.Kind == event.KindCancellation:
+			e.PositionID = cmp.Or(e.PositionID, record.ID)
+		case record.Kind == event.KindMayday && !slices.ContainsFunc(records, func(other *event.Record) bool { return other.Cancels(&record.Event) }):
+			earlierIDs = append(earlierIDs, record.ID)
+		}
+	}
+	var latestIDs ordered.Map[mesh.Peer, message.ID]
+	for _, id := range earlierIDs {
+		if id.Sequence > latestIDs.Get(id.Sender).Sequence && (latestIDs.Len() < maxNamedRuns || latestIDs.Has(id.Sender)) {
+			latestIDs.Set(id.Sender, id)
+		}
+	}
+	for _, id := range latestIDs.All() {
+		e.Names = append(e.Names, id)
+		latest := slices.IndexFunc(records, func(record *event.Record) bool {
+			return record.Kind == event.KindAction && slices.Contains(record.Names, id)
+		})
+		if e.Kind == event.KindMayday && latest >= 0 && records[latest].Status != client.ResponseClosed {
+			e.Except = append(e.Except, id)
+		}
+	}
+	if e.Kind == event.KindCancellation && options.KnownMaydayIDs != nil {
+		openIDs, err := r.ListOpenMaydayIDs(e.Phone)
+		e.Except, t.err = slices.DeleteFunc(openIDs, func(id message.ID) bool { return slices.Contains(options.KnownMaydayIDs, id.String()) }), cmp.Or(t.err, err)
+		if len(e.Except) > 0 {
+			addField(request, "except", event.FormatIDs(e.Except))
+		}
+	}
+	var mayday client.Mayday
+	if e.Kind == event.KindMayday && options.SenderStart != nil && json.Unmarshal(request.Body, &mayday) == nil && mayday.Position != nil {
+		addField(request, "sender_start", options.SenderStart)
+	}
+	body := request.Body
+	request.BuildRepeatBody = func(original message.ID) []byte { return event.MarkAsRepeat(body, original) }
+}
+
+// listAttachments returns the ends of the roots ids, and then those roots, the latest first.
+func listAttachments(t *transaction, ids []message.ID) (attached []*storedEvent) {
+	var roots []*storedEvent
+	for _, id := range slices.Backward(ids) {
+		root := t.getEvent(id)
+		if root == nil {
+			continue
+		}
+		roots = append(roots, root)
+		for _, status := range t.listLinked(root.GetTopic()) {
+			if concerns(status, root) && !slices.Contains(attached, status) {
+				attached = append(attached, status)
+			}
+		}
+	}
+	return append(attached, roots...)
+}
+
+// signEvent implements message.Request.BuildEvent. The event shares the write of its message, so neither exists without the other.
+func (r *Replica) signEvent(e event.Event, request message.Request, options Options, attached []*storedEvent) ([]byte, []store.Operation) {
+	var body []byte
+	if !e.Has(event.Status) || e.Kind == event.KindAction {
+		body = append([]byte{}, request.Body...)
+	}
+	record := event.Sign(e, body, r.config.Signer)
+	record.ReceivedAt, record.Origin, record.IsAddressed = record.SentAt, options.Origin, true
+	r.author.pending.Set(e.ID, record)
+	if !e.IsDecision() && e.Kind != event.KindMarker { // another handheld's clock may have raised that of a marker
+		r.author.lastClock = record.Clock
+	}
+	if e.Kind == event.KindCancellation && options.KnownMaydayIDs == nil {
+		if r.author.cancellations == nil {
+			r.author.cancellations = map[string]message.Request{}
+		}
+		r.author.cancellations[e.Phone] = request
+	}
+	encoded := event.AppendRecord(nil, record, false)
+	for _, stored := range attached {
+		if longer := event.AppendRecord(encoded, stored.Record, !stored.Has(event.Status)); len(longer)+len(request.Body) <= message.MaxBodyBytes {
+			encoded = longer
+		}
+	}
+	return slices.Clone(encoded), []store.Operation{{Key: getOwnKey(e.ID), Value: (&storedEvent{Record: record}).encode(), IsUrgent: request.Urgent}}
+}
+
+// HandleSent takes each status of this handheld's messages.
+func (r *Replica) HandleSent(status message.Status) {
+	record := r.author.pending.Get(status.ID)
+	if record == nil || status.State == message.Pending || slices.ContainsFunc(r.queue, func(step input) bool { return step.record == record }) {
+		return
+	}
+	if _, err := r.config.Store.Get(getOwnKey(status.ID)); err == nil {
+		r.enqueue(input{record: record, isOwn: true})
+	} else { // the disk has refused the message
+		r.author.pending.Delete(status.ID)
+	}
+}
+
+// completeCancellation takes each new event. An own mayday from a peer or an import is from an earlier run, and thus precedes
+// every cancellation of this run. One that was meant for all earlier maydays is sent again for it. No clock decides that.
+func (r *Replica) completeCancellation(step *input) {
+	mayday := step.record
+	request, isCancelled := r.author.cancellations[mayday.Phone]
+	if !isCancelled || step.peer == 0 && mayday.Witness == 0 || mayday.Kind != event.KindMayday || mayday.GetAuthor() != r.self {
+		return
+	}
+	if cancellation, _, _ := event.Describe(request.Content); !slices.Contains(cancellation.Except, mayday.ID) {
+		request.IdempotencyKey, request.Body, request.BuildEvent = "", setFields(request.Body, []string{"except"}, nil), nil
+		r.config.Send(request, Options{KnownMaydayIDs: []string{mayday.ID.String()}})
+	}
+}

@@ -1,0 +1,236 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/base/ordered"
+	"github.com/vuhara/swarmnet/internal/mission/event"
+	"github.com/vuhara/swarmnet/internal/mission/roster"
+	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/protocol/setsync"
+)
+
+const (
+	// A handheld compares its sets with a command post every minRoundInterval, or every roundIntervalPerHandheld for each
+	// handheld of the mission if that is longer. A post thus answers at most 20 comparisons a second.
+	minRoundInterval, roundIntervalPerHandheld = 30 * time.Second, 50 * time.Millisecond
+	// postInterval is the time between two comparisons of two command posts.
+	postInterval = 5 * time.Second
+	// idleInterval and busyInterval are the times between two ticks without and with a session.
+	idleInterval, busyInterval = time.Second, 100 * time.Millisecond
+	// maxSessionCount bounds the comparisons that this handheld runs at a time.
+	maxSessionCount = 32
+	// startPeerCount is the number of team mates, or of rescuers for a post, that are asked besides the posts after a start.
+	startPeerCount = 8
+)
+
+// repairer decides when, and with whom, the replica compares its sets.
+//
+// Every set that the command posts are in reaches every member through a post. The other sets, and all of them while no
+// post answers, go from member to member, one peer in each round.
+type repairer struct {
+	syncer   *setsync.Syncer
+	dueAt    ordered.Map[mesh.NodeID, time.Duration]
+	sessions ordered.Map[mesh.NodeID, *session]
+	// directories holds recent results of setTable.newDirectory, by peer.
+	directories ordered.Map[mesh.NodeID, directory]
+
+	nextRoundAt, nextPostRoundAt time.Duration
+	roundCount                   int
+	turns                        []mesh.NodeID // the peers of the next rounds, besides the posts
+	hasLink, hasPostAnswered     bool
+	membership                   event.Membership // of this handheld, at the last tick
+	hasAskedEverybody            bool
+	startedAt                    time.Time
+	isTickScheduled              bool
+	airtime                      airtimeBudget
+}
+
+func (r *Replica) startRepair() {
+	p := &r.repair
+	p.syncer = setsync.NewSyncer(setsync.Config{
+		Environment: r.config.Environment, Timeout: time.Second, GetSet: r.getSharedSet, OnDifference: r.handleDifference, OnDone: r.handleComparison,
+		Send: func(peer mesh.NodeID, packet []byte) { r.sendPacket(peer, append([]byte{kindCompare}, packet...)) },
+		IsBusy: func(peer mesh.NodeID) bool {
+			current := p.sessions.Get(peer)
+			return current == nil || len(current.missing)+len(current.surplus) > maxBatchCount
+		},
+	})
+	p.startedAt = r.getWallTime()
+	r.config.Network.Handle(mesh.ProtocolMissionLog, r.handlePacket)
+	var tick func()
+	tick = func() {
+		r.config.After(idleInterval, tick)
+		r.scheduleRounds()
+		r.advanceSessions()
+	}
+	r.config.After(idleInterval, tick)
+	r.loadSets()
+}
+
+// loadSets takes many turns of the event loop for a large log. Until its end the replica answers no comparison.
+func (r *Replica) loadSets() {
+	if !r.sets.load() {
+		r.config.After(busyInterval/10, r.loadSets)
+	}
+}
+
+func (r *Replica) isPost(id mesh.NodeID) bool {
+	return r.config.GetRoster().GetContact(id).IsCommandPost
+}
+
+func (r *Replica) getRoundInterval() time.Duration {
+	return max(minRoundInterval, roundIntervalPerHandheld*time.Duration(len(r.config.GetRoster().Contacts)))
+}
+
+// schedule starts a comparison with peer within delay, or after the one that runs.
+func (r *Replica) schedule(peer mesh.NodeID, delay time.Duration) {
+	if dueAt := r.getNow() + delay; peer != r.self && (!r.repair.dueAt.Has(peer) || dueAt < r.repair.dueAt.Get(peer)) {
+		r.repair.dueAt.Set(peer, dueAt)
+	}
+}
+
+func (r *Replica) listTeamMates(contacts *roster.Roster) []mesh.NodeID {
+	if team := contacts.GetContact(r.self).Team; team != "" {
+		return event.ListMembers(contacts, event.NewTeamScope(team))
+	}
+	return nil
+}
+
+// scheduleRounds runs once in each idleInterval.
+func (r *Replica) scheduleRounds() {
+	p, now, contacts := &r.repair, r.getNow(), r.config.GetRoster()
+	hadLink, previous := p.hasLink, p.membership
+	if p.hasLink = len(r.config.Network.GetDroneLinks()) > 0; !p.hasLink {
+		return
+	}
+	posts, interval := contacts.ListCommandPosts(), r.getRoundInterval()
+	p.membership = r.getMembership(r.self)
+	if isNewMember := !slices.Equal(previous.Present, p.membership.Present); isNewMember || !hadLink {
+		// The spread keeps a mission that starts together from exceeding five times the usual rate at a post.
+		delay := time.Duration(r.config.Environment.Random.Int64N(int64(roundIntervalPerHandheld/5) * int64(1+len(contacts.Contacts))))
+		peers := slices.Clone(posts)
+		if isNewMember {
+			others := r.listTeamMates(contacts)
+			if r.isPost(r.self) || len(contacts.Contacts) <= startPeerCount {
+				others = append(others, event.ListMembers(contacts, event.All)...)
+			} else if len(posts) > 0 { // the events of a team alone are rare, and come with its rounds
+				others = nil
+			}
+			peers = append(peers, others[:min(len(others), startPeerCount)]...)
+		}
+		for _, peer := range peers {
+			r.schedule(peer, delay)
+		}
+		p.nextRoundAt = now + delay + interval/2 + time.Duration(r.config.Environment.Random.Int64N(int64(interval/2)))
+	}
+	if r.isPost(r.self) && now >= p.nextPostRoundAt {
+		p.nextPostRoundAt = now + postInterval
+		for _, post := range posts {
+			r.schedule(post, 0)
+		}
+	}
+	if now < p.nextRoundAt {
+		return
+	}
+	p.nextRoundAt, p.roundCount = now+interval, p.roundCount+1
+	if len(posts) > 0 {
+		r.schedule(posts[(p.roundCount+r.self.Index())%len(posts)], 0)
+	}
+	if len(p.turns) == 0 {
+		p.turns = r.listTurns(contacts)
+	}
+	if len(p.turns) > 0 {
+		r.schedule(p.turns[0], 0)
+		p.turns = p.turns[1:]
+	}
+	p.hasPostAnswered = false
+}
+
+// listTurns returns, in random order, the members of the private sets, and the team if no post answers.
+func (r *Replica) listTurns(contacts *roster.Roster) (turns []mesh.NodeID) {
+	if !r.repair.hasPostAnswered {
+		turns = r.listTeamMates(contacts)
+	}
+	for _, scope := range r.sets.privateScopes {
+		turns = append(turns, event.ListMembers(contacts, scope)...)
+	}
+	turns = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(turns))), func(id mesh.NodeID) bool { return id == r.self || r.isPost(id) })
+	r.config.Environment.Random.Shuffle(len(turns), func(i, j int) { turns[i], turns[j] = turns[j], turns[i] })
+	return turns
+}
+
+// AskEverybody compares the sets with every handheld now, instead of waiting for its round. It also checks the stored indexes.
+func (r *Replica) AskEverybody() {
+	r.startScrub()
+	r.scheduleEverybody()
+	r.advanceSessions()
+}
+
+func (r *Replica) scheduleEverybody() {
+	r.repair.hasAskedEverybody = true
+	for _, contact := range r.config.GetRoster().Contacts {
+		r.schedule(contact.ID, 0)
+	}
+}
+
+// scheduleFollowUp takes each new event, and starts the comparisons that it shows to be needed.
+func (r *Replica) scheduleFollowUp(step *input, t *transaction) {
+	added := step.record
+	if step.peer != 0 && !r.repair.hasAskedEverybody && r.isPost(r.self) && added.SentAt.Before(r.repair.startedAt) {
+		r.scheduleEverybody() // this post's disk is blank or old
+	}
+	if !added.IsDecision() || !event.Intersects(r.getMembership(r.self).Present, event.ParseScope(added.AssigneeAddress)) {
+		return
+	}
+	if slices.ContainsFunc(added.ListSubjects(), func(id message.ID) bool { return t.events[id] == nil }) {
+		// The delay lets the peer write the assignment, after which it offers the roots.
+		r.schedule(cmp.Or(step.peer, added.GetAuthor()), idleInterval)
+	}
+}
+
+// advanceSessions starts the sessions that are due, and continues those that run.
+func (r *Replica) advanceSessions() {
+	p, now := &r.repair, r.getNow()
+	for peer, dueAt := range p.dueAt.All() {
+		if !p.hasLink || !r.sets.isLoaded() || p.sessions.Len() >= maxSessionCount && !r.isPost(peer) {
+			continue
+		}
+		if now >= dueAt && !p.sessions.Has(peer) {
+			p.dueAt.Delete(peer)
+			r.startSession(peer)
+		}
+	}
+	for _, current := range p.sessions.All() {
+		r.advanceSession(current)
+	}
+	p.syncer.Tick()
+	if p.sessions.Len() > 0 && !p.isTickScheduled {
+		p.isTickScheduled = true
+		r.config.After(busyInterval, func() {
+			p.isTickScheduled = false
+			r.advanceSessions()
+		})
+	}
+}
+
+// endSession lets the next command post stand in for one that did not answer.
+func (r *Replica) endSession(ended *session) {
+	p := &r.repair
+	p.sessions.Delete(ended.peer)
+	posts := r.config.GetRoster().ListCommandPosts()
+	index := slices.Index(posts, ended.peer)
+	switch {
+	case !ended.hasFailed:
+		r.config.Environment.Counters["mission_repairs"]++
+		p.hasPostAnswered = p.hasPostAnswered || index >= 0
+	case index >= 0 && !p.hasPostAnswered && !r.isPost(r.self):
+		r.schedule(posts[(index+1)%len(posts)], r.getRoundInterval()/6)
+		fallthrough
+	default:
+		r.config.Environment.Counters["mission_failed_repairs"]++
+	}
+}

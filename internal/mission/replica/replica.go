@@ -1,0 +1,439 @@
+// Package replica stores a handheld's events of the mission log, and keeps them equal to those of the other handhelds
+// that may read them. Messages are the fast path, and setsync is the one repair path. It does no I/O, and all its methods
+// and callbacks run on the event loop. See docs/incidents.md.
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/base/ordered"
+	"github.com/vuhara/swarmnet/internal/base/wire"
+	"github.com/vuhara/swarmnet/internal/mission/event"
+	"github.com/vuhara/swarmnet/internal/mission/fold"
+	"github.com/vuhara/swarmnet/internal/mission/roster"
+	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/store"
+)
+
+const (
+	// writeDelay is how long changes are collected for one write. Until then the inbox keeps their messages.
+	writeDelay = 250 * time.Millisecond
+	// retryDelay follows a failed read or write.
+	retryDelay = time.Second
+	// maxBatchCount bounds the inputs of one transaction, and thus how long it blocks the event loop.
+	maxBatchCount = 64
+)
+
+// Network is the part of mesh.Network that a Replica uses.
+type Network interface {
+	Handle(protocol mesh.Protocol, handler mesh.Handler)
+	Send(destination mesh.NodeID, protocol mesh.Protocol, class mesh.Class, payload []byte) bool
+	GetDroneLinks() []mesh.Link
+}
+
+// Config holds the dependencies of a Replica.
+type Config struct {
+	Environment *mesh.Environment
+	Network     Network
+	Store       store.Store
+	Signer      event.Signer
+	GetRoster   func() *roster.Roster
+	// After calls function on the event loop after delay.
+	After func(delay time.Duration, function func())
+	// Acknowledge is called once the events of the inbox's entries up to cursor are on disk. If it reports false, it is called again.
+	Acknowledge func(cursor uint64) bool
+	// Send passes request through Prepare, and sends it.
+	Send func(request message.Request, options Options)
+}
+
+// Change says that an event or its body is new.
+type Change struct {
+	// Key is that of an empty record under ChangePrefix. The subscriber deletes it after Flush, in the write that stores
+	// the change's effect. A restart thus skips no change. The keys of the bulk changes follow all others.
+	Key    string
+	ID     message.ID
+	IsBulk bool
+}
+
+// ParseChange returns the change that has key.
+func ParseChange(key string) Change {
+	fields := strings.Split(key, "/")
+	id, _ := message.ParseID(fields[len(fields)-1]) // an invalid ID names no event
+	return Change{key, id, strings.HasPrefix(key, ChangePrefix+"true")}
+}
+
+// Status is a snapshot of a replica.
+type Status struct {
+	InboxCursor      uint64 // of the last entry that it has been given
+	HasPendingAction bool   // an own action waits for the disk
+	LostCount        int    // of the events that this run has found damaged
+	Err              error  // why it has some events only in memory
+}
+
+// AwaitStatus calls done once the subscriber has been told of every event that the replica has been given, or a read fails.
+func (r *Replica) AwaitStatus(done func(Status, error)) {
+	isDone := false
+	finish := func() {
+		if isDone {
+			return
+		}
+		isDone = true
+		status := Status{InboxCursor: r.receivedCursor, LostCount: r.scrub.lostCount, Err: r.writeErr}
+		if len(r.queue) > 0 {
+			status.InboxCursor = r.queue[0].priorCursor
+		}
+		for _, pending := range r.author.pending.All() {
+			status.HasPendingAction = status.HasPendingAction || pending.Kind == event.KindAction
+		}
+		done(status, r.readErr)
+	}
+	if len(r.queue) == 0 || r.readErr != nil {
+		finish()
+	} else {
+		r.enqueue(input{done: finish, onError: finish})
+	}
+}
+
+// input is a step of the queue: an event, a step of a scrub, or a callback for the end of all earlier steps.
+type input struct {
+	record *event.Record
+	// audience is the set through which peer has sent record, or nil.
+	audience *audience
+	peer     mesh.NodeID
+	isOwn    bool
+	// priorCursor is that of the last inbox entry before the step.
+	priorCursor uint64
+	apply       func(*transaction)
+	done        func()
+	onError     func() // is called whenever a read delays the step
+}
+
+// Replica is the mission log of one handheld.
+//
+// An event is visible in memory before it is on disk, so that a full or failing disk hides no mayday. Its other copy
+// lasts until the write: the inbox entry, the record under ownPrefix, or the peer's event.
+type Replica struct {
+	config Config
+	self   mesh.NodeID
+
+	queue     []input
+	isReading bool
+	readErr   error
+
+	unwritten, writing ordered.Map[string, store.Operation]
+	flushCallbacks     []func(error)
+	isWriteScheduled   bool
+	writeErr           error
+
+	lastCursor                         uint64 // of event.Record.Cursor
+	receivedCursor, acknowledgedCursor uint64 // of the inbox
+	changeCount                        uint64
+	unwrittenChanges                   []Change // kept only while there is no subscriber
+	onChange                           func(Change)
+
+	sets    setTable
+	members membershipCache
+	author  author
+	repair  repairer
+	scrub   scrubber
+}
+
+// New recovers the replica from config.Store, and registers it with config.Network.
+func New(config Config) *Replica {
+	r := &Replica{config: config, self: config.Environment.Self.ID}
+	r.sets = newSetTable(config.Store)
+	if value, err := config.Store.Get(cursorKey); err == nil {
+		r.lastCursor = wire.NewReader(value).Uint()
+	}
+	r.startRepair()
+	for stored, err := range config.Store.Read(store.KeyRange{Prefix: ownPrefix, IsResidentOnly: true}) {
+		if own, isValid := decodeStored(stored.Value); err == nil && isValid { // the recipients have a lost one
+			r.author.pending.Set(own.ID, own.Record)
+			r.enqueue(input{record: own.Record, isOwn: true})
+		}
+	}
+	if config.Store.HasLostWrites() {
+		r.scrub.reportsAll = true
+		r.startScrub()
+	}
+	return r
+}
+
+func (r *Replica) getNow() time.Duration { return r.config.Environment.Clock.Now() }
+
+func (r *Replica) getWallTime() time.Time {
+	return time.UnixMilli(r.config.Environment.Clock.WallTime().UnixMilli()).UTC()
+}
+
+// GetViewpoint returns the handheld as the fold needs it.
+func (r *Replica) GetViewpoint() fold.Viewpoint {
+	return fold.Viewpoint{Roster: r.config.GetRoster(), Self: r.self, Membership: r.getMembership(r.self)}
+}
+
+// RaiseCursor makes later events follow the entry cursor of the inbox.
+func (r *Replica) RaiseCursor(cursor uint64) { r.lastCursor = max(r.lastCursor, cursor) }
+
+// Receive takes each entry of the inbox, in order. It may be given an entry again.
+func (r *Replica) Receive(delivery message.Delivery) {
+	for _, record := range r.extractRecords(delivery) {
+		record.ReceivedAt, record.Cursor = delivery.ReceivedAt.UTC(), delivery.Cursor
+		r.enqueue(input{record: record})
+	}
+	r.receivedCursor = delivery.Cursor
+	r.RaiseCursor(delivery.Cursor)
+	r.scheduleWrite(writeDelay)
+}
+
+// extractRecords returns the event of delivery, and those that a command post has attached for an assignee on this handheld.
+func (r *Replica) extractRecords(delivery message.Delivery) (records []*event.Record) {
+	if reader := wire.NewReader(delivery.Event); reader.More() {
+		// The message is authenticated, so the signature of its own sender needs no check.
+		first := event.ReadRecord(reader)
+		if reader.Err() == nil && (first.GetSigner() == delivery.ID.Sender.ID || first.HasValidSignature(r.config.Signer)) {
+			if first.Body, first.IsAddressed = first.RestoreBody(delivery.Body), true; first.Body != nil || first.Has(event.Status) {
+				records = append(records, first)
+			}
+		}
+		isAssignee := records != nil && first.IsDecision() && !r.getMembership(r.self).HasLeft(first.AssigneeAddress)
+		for isAssignee && reader.More() {
+			if attached := event.ReadRecord(reader); reader.Err() == nil && r.isAuthentic(attached) {
+				records = append(records, attached)
+			}
+		}
+	}
+	if records == nil {
+		contacts := r.config.GetRoster()
+		if e, body, isEvent := event.DescribeLegacy(contacts, contacts.GetContact(r.self), delivery); isEvent {
+			records = append(records, event.Sign(e, body, r.config.Signer))
+			records[0].IsAddressed = true
+		}
+	}
+	if records != nil && records[0].Kind == event.KindMayday && records[0].ID != delivery.ID {
+		records[0].RepeatedAt = fold.GetValidTime(delivery.SentAt.UTC())
+	}
+	return records
+}
+
+// isAuthentic checks a record that another handheld has passed on.
+func (r *Replica) isAuthentic(record *event.Record) bool {
+	isValid := (record.Body == nil || record.MatchesBody(record.Body)) && r.isTrusted(&record.Event) && record.HasValidSignature(r.config.Signer)
+	if !isValid {
+		r.config.Environment.Counters["mission_invalid_events"]++
+	}
+	return isValid
+}
+
+// isTrusted reports whether other handhelds accept the signer. Only a command post can attest the message of another handheld.
+func (r *Replica) isTrusted(e *event.Event) bool {
+	return e.GetSigner() == e.GetAuthor() || r.config.GetRoster().GetContact(e.Witness).IsCommandPost
+}
+
+// Import attests events that an earlier release has stored in another form, and calls done once they are in memory.
+// The records have no signature yet.
+func (r *Replica) Import(records []*event.Record, done func()) {
+	for _, unsigned := range records {
+		unsigned.Witness = r.self
+		record := event.Sign(unsigned.Event, unsigned.Body, r.config.Signer)
+		record.ReceivedAt, record.RepeatedAt, record.Cursor, record.Origin, record.IsAddressed = unsigned.ReceivedAt, unsigned.RepeatedAt, unsigned.Cursor, unsigned.Origin, true
+		r.enqueue(input{record: record})
+	}
+	r.enqueue(input{done: done})
+}
+
+// Subscribe calls onChange with each change that is not yet in the store under ChangePrefix, and with every later one.
+func (r *Replica) Subscribe(onChange func(Change)) {
+	r.onChange = onChange
+	for _, change := range r.unwrittenChanges {
+		onChange(change)
+	}
+	r.unwrittenChanges, r.acknowledgedCursor = nil, 0
+	r.scheduleWrite(writeDelay)
+}
+
+func (r *Replica) enqueue(step input) {
+	step.priorCursor = r.receivedCursor
+	if r.queue = append(r.queue, step); !r.isReading {
+		r.isReading = true
+		r.config.After(0, r.applyQueue)
+	}
+}
+
+// applyQueue applies the first steps in one transaction, whose reads happen outside the event loop.
+func (r *Replica) applyQueue() {
+	var t *transaction
+	steps := r.queue[:min(len(r.queue), maxBatchCount)]
+	r.config.Store.Prefetch(func() {
+		t = r.beginTransaction()
+		for index := range steps {
+			if steps[index].record != nil {
+				t.addEvent(&steps[index])
+			} else if steps[index].apply != nil {
+				steps[index].apply(t)
+			}
+		}
+	}, func() {
+		if r.readErr = t.err; t.err != nil {
+			for _, step := range r.queue {
+				if step.onError != nil {
+					step.onError()
+				}
+			}
+			r.config.After(retryDelay, r.applyQueue)
+			return
+		}
+		r.queue = r.queue[len(steps):]
+		r.commit(t)
+		for _, step := range steps {
+			if step.done != nil {
+				step.done()
+			}
+		}
+		if r.isReading = len(r.queue) > 0; r.isReading {
+			r.config.After(0, r.applyQueue)
+		} else {
+			r.queue = nil
+		}
+	})
+}
+
+func (r *Replica) commit(t *transaction) {
+	r.RaiseCursor(t.lastCursor)
+	for _, changed := range t.changed.All() {
+		r.unwritten.Set(getEventKey(changed.ID), store.Operation{Key: getEventKey(changed.ID), Value: changed.encode(), Archive: true})
+	}
+	for key, operation := range t.writes.All() {
+		r.unwritten.Set(key, operation)
+	}
+	for _, added := range t.audiences {
+		r.sets.addSet(added)
+	}
+	for _, step := range t.news {
+		r.changeCount++
+		change := Change{ID: step.record.ID, IsBulk: step.record.Has(event.Bulk) && !step.isOwn}
+		change.Key = fmt.Sprintf("%s%t/%x/%08x/%s", ChangePrefix, change.IsBulk, uint64(r.config.Environment.Self.Incarnation), r.changeCount, change.ID)
+		r.unwritten.Set(change.Key, store.Operation{Key: change.Key, Value: []byte{}, Archive: true})
+		if r.onChange != nil {
+			r.onChange(change)
+		} else {
+			r.unwrittenChanges = append(r.unwrittenChanges, change)
+		}
+		r.config.Environment.Counters["mission_events"]++
+		r.scheduleFollowUp(step, t)
+		r.completeCancellation(step)
+	}
+	for _, id := range t.ownIDs {
+		r.author.pending.Delete(id)
+	}
+	r.reportDamage(t)
+	if r.unwritten.Len() > 0 {
+		r.scheduleWrite(writeDelay)
+	}
+}
+
+// Flush calls done once every event that the subscriber has been told of is on disk, or with the error of that write.
+func (r *Replica) Flush(done func(error)) {
+	r.flushCallbacks = append(r.flushCallbacks, done)
+	r.writeChanges()
+}
+
+func (r *Replica) scheduleWrite(delay time.Duration) {
+	if !r.isWriteScheduled {
+		r.isWriteScheduled = true
+		r.config.After(delay, func() {
+			r.isWriteScheduled = false
+			r.writeChanges()
+		})
+	}
+}
+
+// writeChanges writes all changes atomically, and only then lets the inbox delete their messages.
+func (r *Replica) writeChanges() {
+	if r.writing.Len() > 0 {
+		return
+	}
+	cursor, callbacks, changeCount := r.receivedCursor, r.flushCallbacks, len(r.unwrittenChanges)
+	if len(r.queue) > 0 {
+		cursor = r.queue[0].priorCursor
+	}
+	r.writing, r.unwritten, r.flushCallbacks = r.unwritten, ordered.Map[string, store.Operation]{}, nil
+	finish := func(err error) {
+		r.finishWrite(err)
+		if err == nil {
+			r.unwrittenChanges = r.unwrittenChanges[min(changeCount, len(r.unwrittenChanges)):]
+		}
+		if err == nil && cursor != r.acknowledgedCursor && r.config.Acknowledge(cursor) {
+			r.acknowledgedCursor = cursor
+		}
+		for _, done := range callbacks {
+			done(err)
+		}
+		switch {
+		case r.flushCallbacks != nil:
+			r.writeChanges()
+		case err != nil:
+			r.scheduleWrite(retryDelay)
+		case r.unwritten.Len() > 0 || r.acknowledgedCursor != r.receivedCursor:
+			r.scheduleWrite(writeDelay)
+		}
+	}
+	if r.writing.Len() == 0 {
+		finish(nil)
+		return
+	}
+	operations := []store.Operation{{Key: cursorKey, Value: wire.Buffer(nil).Uint(r.lastCursor), IsLazy: callbacks == nil}}
+	for _, operation := range r.writing.All() {
+		operations = append(operations, operation)
+	}
+	r.config.Store.Write(finish, operations...)
+}
+
+func (r *Replica) finishWrite(err error) {
+	written := r.writing
+	r.writing, r.writeErr = ordered.Map[string, store.Operation]{}, err
+	for key, operation := range written.All() {
+		if err == nil {
+			r.sets.invalidate(key)
+		} else if !r.unwritten.Has(key) {
+			r.unwritten.Set(key, operation)
+		}
+	}
+}
+
+// ReadRelated calls done with the events that the fold needs for the incidents of ids, apart from the sightings nearby.
+// done may be called before ReadRelated returns. The records must not be modified.
+func (r *Replica) ReadRelated(ids []message.ID, done func([]*event.Record, error)) {
+	var t *transaction
+	var records []*event.Record
+	r.config.Store.Prefetch(func() {
+		t = r.beginTransaction()
+		records = t.listRelated(ids)
+	}, func() {
+		r.reportDamage(t)
+		done(records, t.err)
+	})
+}
+
+// ListTopic returns the events of topic that the fold needs. It reads the store; see store.Store.Prefetch.
+func (r *Replica) ListTopic(topic string) ([]message.ID, error) {
+	t := r.beginTransaction()
+	ids := t.listLinkedIDs(topic)
+	return ids, t.err
+}
+
+// ListOpenMaydayIDs returns the open maydays of a person of this handheld, including those that wait for its disk.
+// It reads the store; see store.Store.Prefetch.
+func (r *Replica) ListOpenMaydayIDs(phone string) (ids []message.ID, _ error) {
+	t := r.beginTransaction()
+	for _, record := range fold.Fold(r.GetViewpoint(), r.listOwnMaydayEvents(t, phone)) {
+		if record.Kind == fold.KindMayday && record.IsOpen() {
+			ids = append(ids, event.ParseIDs(slices.Concat(record.MessageIDs, record.RootIDs)...)...)
+		}
+	}
+	slices.SortFunc(ids, func(a, b message.ID) int { return cmp.Or(cmp.Compare(a.Sequence, b.Sequence), event.CompareIDs(a, b)) })
+	return ids, t.err
+}

@@ -1,0 +1,387 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"hash/fnv"
+	"slices"
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/ordered"
+	"github.com/vuhara/swarmnet/internal/base/wire"
+	"github.com/vuhara/swarmnet/internal/mission/event"
+	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/store"
+)
+
+// The keys of the replica. Only the cursor and the own events are resident.
+const (
+	cursorKey      = "mission/cursor"
+	ownPrefix      = "mission/own/"      // event ID: an own event, from the write of its message until that of eventPrefix
+	eventPrefix    = "mission/event/"    // event ID: a storedEvent
+	linkPrefix     = "mission/link/"     // a topic, or the text of a root's ID: the links to its events or its status events
+	audiencePrefix = "mission/audience/" // setID: the audience
+	itemPrefix     = "mission/item/"     // setID and setsync.Item: empty
+	// ChangePrefix begins the keys of the changes that the subscriber has not stored.
+	ChangePrefix = "mission/change/"
+)
+
+// storedEvent is an event with the sets that list it.
+type storedEvent struct {
+	*event.Record
+	setIDs []setID
+	// teamChangeCount is the event.Decision.TeamChangeCount of the present assignment of a root.
+	teamChangeCount int
+}
+
+func getEventKey(id message.ID) string { return string(event.AppendID(wire.Buffer(eventPrefix), id)) }
+
+func getOwnKey(id message.ID) string { return string(event.AppendID(wire.Buffer(ownPrefix), id)) }
+
+func (s *storedEvent) encode() []byte {
+	buffer := event.AppendRecord(make(wire.Buffer, 0, len(s.Signed)+len(s.Body)+80), s.Record, true).
+		Int(s.ReceivedAt.UnixMilli()).Int(s.RepeatedAt.UnixMilli()).Uint(s.Cursor).Text(s.Origin).Bool(s.IsAddressed).Size(s.teamChangeCount)
+	for _, id := range s.setIDs {
+		buffer = append(buffer, id[:]...)
+	}
+	return buffer
+}
+
+func decodeStored(value []byte) (_ *storedEvent, isValid bool) {
+	reader := wire.NewReader(value)
+	s := &storedEvent{Record: event.ReadRecord(reader)}
+	s.ReceivedAt, s.RepeatedAt = time.UnixMilli(reader.Int()).UTC(), time.UnixMilli(reader.Int()).UTC()
+	s.Cursor, s.Origin, s.IsAddressed, s.teamChangeCount = reader.Uint(), reader.Text(), reader.Bool(), reader.Size()
+	for reader.More() {
+		s.setIDs = append(s.setIDs, readSetID(reader))
+	}
+	return s, reader.Err() == nil
+}
+
+// link names an event in the list of a topic or of a root.
+type link struct {
+	id    message.ID
+	clock uint64
+	// register is zero, or is equal for the edits that replace each other.
+	register uint64
+}
+
+// transaction reads the replica and collects changes, which Replica.commit applies. It can be discarded.
+type transaction struct {
+	replica    *Replica
+	events     map[message.ID]*storedEvent // nil for an absent one
+	links      map[string][]link
+	changed    ordered.Map[message.ID, *storedEvent]
+	writes     ordered.Map[string, store.Operation]
+	audiences  []audience // that the replica does not know yet
+	news       []*input
+	ownIDs     []message.ID
+	lastCursor uint64
+	hasDamage  bool
+	err        error
+}
+
+func (r *Replica) beginTransaction() *transaction {
+	return &transaction{replica: r, events: map[message.ID]*storedEvent{}, links: map[string][]link{}, lastCursor: r.lastCursor}
+}
+
+// get takes a damaged record for an absent one, so that a peer supplies it again.
+func (t *transaction) get(key string) (value []byte, isFound bool) {
+	for _, operations := range [...]*ordered.Map[string, store.Operation]{&t.writes, &t.replica.unwritten, &t.replica.writing} {
+		if operations.Has(key) {
+			return operations.Get(key).Value, !operations.Get(key).Delete
+		}
+	}
+	value, err := t.replica.config.Store.Get(key)
+	switch {
+	case errors.Is(err, store.ErrCorrupt):
+		t.hasDamage = true
+	case err != nil && !errors.Is(err, store.ErrNotFound):
+		t.err = err
+	}
+	return value, err == nil
+}
+
+func (t *transaction) put(key string, value []byte) {
+	t.writes.Set(key, store.Operation{Key: key, Value: value, Archive: true})
+}
+
+func (t *transaction) delete(key string) {
+	t.writes.Set(key, store.Operation{Key: key, Delete: true, Archive: true})
+}
+
+// getEvent returns nil for an event that the replica lacks.
+func (t *transaction) getEvent(id message.ID) *storedEvent {
+	stored, isRead := t.events[id]
+	if !isRead {
+		if value, isFound := t.get(getEventKey(id)); isFound {
+			if decoded, isValid := decodeStored(value); isValid {
+				stored = decoded
+			}
+		}
+		t.events[id] = stored
+	}
+	return stored
+}
+
+func (t *transaction) getLinks(name string) []link {
+	links, isRead := t.links[name]
+	if !isRead && name != "" {
+		value, _ := t.get(linkPrefix + name)
+		for reader := wire.NewReader(value); reader.More(); {
+			links = append(links, link{event.ReadID(reader), reader.Uint(), reader.Uint()})
+		}
+		t.links[name] = links
+	}
+	return links
+}
+
+func (t *transaction) listLinkedIDs(name string) (ids []message.ID) {
+	for _, entry := range t.getLinks(name) {
+		ids = append(ids, entry.id)
+	}
+	return ids
+}
+
+// listLinked returns the events of a topic, or the status events that name a root.
+func (t *transaction) listLinked(name string) (linked []*storedEvent) {
+	for _, entry := range t.getLinks(name) {
+		if stored := t.getEvent(entry.id); stored != nil {
+			linked = append(linked, stored)
+		}
+	}
+	return linked
+}
+
+// addLink reports whether the list name has changed. It keeps only the highest edit of each register.
+func (t *transaction) addLink(name string, e *event.Event) bool {
+	added := link{id: e.ID, clock: e.Clock}
+	if e.Has(event.Register) {
+		digest := fnv.New64a()
+		digest.Write(event.AppendScopes(wire.Buffer{byte(e.Traits)}, e.Scopes))
+		added.register = digest.Sum64() | 1
+	}
+	links := slices.Clone(t.getLinks(name))
+	switch index := slices.IndexFunc(links, func(other link) bool {
+		return other.id == e.ID || added.register != 0 && other.register == added.register
+	}); {
+	case name == "":
+		return false
+	case index < 0:
+		links = append(links, added)
+	case cmp.Or(cmp.Compare(added.clock, links[index].clock), event.CompareIDs(added.id, links[index].id)) > 0:
+		links[index] = added
+	default:
+		return false
+	}
+	var buffer wire.Buffer
+	for _, entry := range links {
+		buffer = event.AppendID(buffer, entry.id).Uint(entry.clock).Uint(entry.register)
+	}
+	t.links[name] = links
+	t.put(linkPrefix+name, buffer)
+	return true
+}
+
+// addEvent stores the event of step, or what this replica lacks of it.
+func (t *transaction) addEvent(step *input) {
+	r, added := t.replica, *step.record
+	if step.isOwn {
+		t.ownIDs = append(t.ownIDs, added.ID)
+		t.writes.Set(getOwnKey(added.ID), store.Operation{Key: getOwnKey(added.ID), Delete: true})
+	}
+	isByPost := r.config.GetRoster().GetContact(added.GetAuthor()).IsCommandPost && added.Phone == ""
+	if added.IsDecision() && !isByPost || added.Body == nil && !added.Has(event.Status) {
+		return
+	}
+	stored, isNew := t.getEvent(added.ID), true
+	switch {
+	case stored == nil:
+		if added.Cursor == 0 {
+			added.Cursor = t.lastCursor + 1
+		}
+		stored, t.lastCursor = &storedEvent{Record: &added}, max(t.lastCursor, added.Cursor)
+	case !r.isTrusted(&stored.Event) && r.isTrusted(&added.Event):
+		stored.Event, stored.Signed, stored.Body = added.Event, added.Signed, added.Body
+	case stored.Body == nil && added.Body != nil && stored.MatchesBody(added.Body):
+		t.lastCursor++
+		stored.Body, stored.Cursor = added.Body, t.lastCursor
+	case added.IsAddressed && !stored.IsAddressed && !event.Intersects(r.getMembership(r.self).Past, stored.Scopes...):
+		stored.IsAddressed = true
+	default:
+		isNew = false
+	}
+	if isNew {
+		t.events[added.ID], t.news = stored, append(t.news, step)
+		t.changed.Set(added.ID, stored)
+		t.indexEvent(stored)
+	}
+	// A peer may have derived a set from events that this replica lacks, and witnesses infer different scopes.
+	// Keeping the event in that set makes the two sets equal. Only an assignment's set can lose an event.
+	if via := step.audience; via != nil && (via.isStatus && stored.Has(event.Status) || !via.isStatus && stored.Body != nil && (stored.Witness != 0 || stored.isInSet(*via))) {
+		t.writeItem(stored, *via)
+	}
+}
+
+// indexEvent makes the links and sets show stored, and reports whether a link was missing.
+func (t *transaction) indexEvent(stored *storedEvent) (isChanged bool) {
+	isChanged = t.addLink(stored.GetTopic(), &stored.Event)
+	for _, id := range stored.ListSubjects() {
+		isChanged = t.addLink(id.String(), &stored.Event) || isChanged
+	}
+	if stored.PositionID != (message.ID{}) {
+		isChanged = t.addLink(getPositionLink(stored.PositionID), &stored.Event) || isChanged
+	}
+	own := newAudience(&stored.Event, stored.Scopes)
+	if stored.Body != nil {
+		t.addItem(stored, own)
+	}
+	if !stored.Has(event.Status) {
+		t.indexRoot(stored)
+		return isChanged
+	}
+	t.addItem(stored, own.toStatus(&stored.Event))
+	roots := slices.DeleteFunc(t.listLinked(stored.GetTopic()), func(root *storedEvent) bool { return !concerns(stored, root) })
+	for _, id := range stored.ListSubjects() {
+		if root := t.getEvent(id); root != nil && !root.Has(event.Status) {
+			roots = append(roots, root)
+		}
+	}
+	for _, root := range roots {
+		t.indexRoot(root)
+	}
+	return isChanged
+}
+
+// getPositionLink names the list of the status events that refer to the position event id.
+func getPositionLink(id message.ID) string { return "at/" + id.String() }
+
+// concerns takes two events of one topic.
+func concerns(status, root *storedEvent) bool {
+	return status.Has(event.Status) && !root.Has(event.Status) && (status.Kind != event.KindCancellation || status.Cancels(&root.Event))
+}
+
+// indexRoot upholds two invariants. Whoever may hold root, or was ever assigned to it, may have its status events.
+// Its body goes beyond its scopes only to its present assignee.
+func (t *transaction) indexRoot(root *storedEvent) {
+	statuses := append(t.listLinked(root.ID.String()), slices.DeleteFunc(t.listLinked(root.GetTopic()), func(status *storedEvent) bool { return !concerns(status, root) })...)
+	own := newAudience(&root.Event, root.Scopes)
+	var winner *event.Record
+	grants := map[string]audience{}
+	var assignees []string
+	for _, status := range statuses {
+		if !status.IsDecision() {
+			continue
+		}
+		if status.Kind == event.KindAction && (winner == nil || event.Compare(&status.Event, &winner.Event) > 0) {
+			winner = status.Record
+		}
+		if status.TeamChangeCount > root.teamChangeCount {
+			root.teamChangeCount = status.TeamChangeCount
+			t.changed.Set(root.ID, root)
+		}
+		if address := status.AssigneeAddress; address != "" && !slices.Contains(assignees, address) {
+			if grant, isNeeded := own.grantTo(event.ParseScope(address)); isNeeded {
+				grants[address], assignees = grant, append(assignees, address)
+			}
+		}
+	}
+	for _, status := range statuses {
+		if status.Kind != event.KindUpdate || !event.IncludesPosts(own.scopes) { // only those who serve an assignee need its updates
+			t.addStatusItem(status, own)
+		}
+		for _, address := range assignees {
+			t.addStatusItem(status, grants[address])
+		}
+	}
+	for _, address := range assignees {
+		grant := grants[address]
+		if slices.ContainsFunc(statuses, func(status *storedEvent) bool {
+			return slices.Equal(grants[status.AssigneeAddress].scopes, grant.scopes) && status.Grants(winner)
+		}) {
+			t.addItem(root, grant)
+		} else {
+			t.removeItem(root, grant)
+		}
+	}
+}
+
+// addStatusItem gives status to the members of readers, unless its own scopes include them.
+func (t *transaction) addStatusItem(status *storedEvent, readers audience) {
+	if !newAudience(&status.Event, status.Scopes).includes(readers) {
+		t.addItem(status, readers.toStatus(&status.Event))
+	}
+}
+
+func (s *storedEvent) isInSet(members audience) bool {
+	return slices.Contains(s.setIDs, members.getID())
+}
+
+func (t *transaction) addItem(stored *storedEvent, members audience) {
+	if (!stored.isInSet(members) || t.replica.sets.isListed && t.replica.sets.byID[members.getID()] == nil) && t.replica.isTrusted(&stored.Event) {
+		t.writeItem(stored, members)
+	}
+}
+
+func (t *transaction) writeItem(stored *storedEvent, members audience) {
+	id := members.getID()
+	if !slices.Contains(stored.setIDs, id) {
+		stored.setIDs = append(stored.setIDs, id)
+		t.changed.Set(stored.ID, stored)
+	}
+	if key := audiencePrefix + string(id[:]); t.replica.sets.byID[id] == nil && !t.writes.Has(key) {
+		t.audiences = append(t.audiences, members)
+		t.put(key, members.appendTo(nil))
+	}
+	t.put(getItemKey(id, newItem(&stored.Event)), []byte{})
+}
+
+func (t *transaction) removeItem(stored *storedEvent, members audience) {
+	if index := slices.Index(stored.setIDs, members.getID()); index >= 0 {
+		t.delete(getItemKey(stored.setIDs[index], newItem(&stored.Event)))
+		stored.setIDs = slices.Delete(stored.setIDs, index, index+1)
+		t.changed.Set(stored.ID, stored)
+	}
+}
+
+// listRelated returns the events of ids and all that are folded with them. It follows a batch's action only if that is among ids.
+func (t *transaction) listRelated(ids []message.ID) (related []*event.Record) {
+	pending, seedCount := slices.Clone(ids), len(ids)
+	isVisited, isListed := map[message.ID]bool{}, map[string]bool{}
+	follow := func(name string) {
+		if !isListed[name] {
+			isListed[name], pending = true, append(pending, t.listLinkedIDs(name)...)
+		}
+	}
+	for index := 0; index < len(pending); index++ {
+		id := pending[index]
+		if isVisited[id] {
+			continue
+		}
+		isVisited[id] = true
+		stored := t.getEvent(id)
+		if stored == nil {
+			follow(id.String())
+			continue
+		}
+		related = append(related, stored.Record)
+		follow(stored.GetTopic())
+		switch {
+		case stored.Has(event.Status):
+			if !stored.Has(event.Batch) || index < seedCount {
+				pending = append(pending, stored.ListSubjects()...)
+			}
+			if stored.PositionID != (message.ID{}) {
+				pending = append(pending, stored.PositionID)
+			}
+		case stored.Kind == event.KindPosition:
+			follow(getPositionLink(id))
+		case stored.Kind == event.KindMayday || stored.Kind == event.KindMessage:
+			follow(event.GetPositionTopic(stored.GetAddress()))
+			fallthrough
+		case stored.Kind != event.KindMarker:
+			follow(id.String())
+		}
+	}
+	return related
+}
