@@ -34,7 +34,7 @@ type backupSource struct {
 // openStore opens the store of the device id, and adds it to the backups. The stores of other missions and identities are left untouched.
 func (p *process) openStore(config Config, id mesh.NodeID) (*store.Engine, error) {
 	name := p.keyring.GetRoster().GetFingerprint() + "-" + id.String()
-	engine, err := p.loop.OpenStore(filepath.Join(config.DataDirectory, name), config.StoreMB<<20, p.logger)
+	engine, err := p.loop.OpenStore(filepath.Join(config.DataDirectory, name), config.getStoreBytes(), p.logger)
 	if err == nil {
 		p.closers = append(p.closers, engine.Close)
 		p.backups.process, p.backups.config = p, config

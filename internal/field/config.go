@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"strings"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/base/input"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
@@ -37,7 +39,7 @@ type Config struct {
 	ID               mesh.NodeID     `yaml:"id"` // optional if the mission directory holds one key
 	MissionDirectory string          `yaml:"mission_directory"`
 	DataDirectory    string          `yaml:"data_directory"`
-	StoreMB          int64           `yaml:"store_mb"`
+	StoreMB          int64           `yaml:"store_mb"` // zero sizes the store by the disk
 	LogLevel         slog.Level      `yaml:"log_level"`
 	Position         *Coordinate     `yaml:"position"` // of a stationary node
 	Radio            RadioConfig     `yaml:"radio"`
@@ -115,6 +117,24 @@ type TAKConfig struct {
 	AllowedClients []netip.Prefix `yaml:"allowed_clients"`
 }
 
+const (
+	maxStoreMB = 1 << 20
+	// storeDiskShare leaves space for other files, although those of a store take up to twice its capacity.
+	storeDiskShare = 0.4
+)
+
+// getStoreBytes returns the capacity of a store. A command post keeps every event of the mission, so no fixed default fits.
+func (c *Config) getStoreBytes() int64 {
+	if c.StoreMB != 0 {
+		return c.StoreMB << 20
+	}
+	var disk unix.Statfs_t
+	for path := filepath.Clean(c.DataDirectory); unix.Statfs(path, &disk) != nil && path != filepath.Dir(path); { // the directory may not exist yet
+		path = filepath.Dir(path)
+	}
+	return min(max(int64(storeDiskShare*float64(disk.Blocks)*float64(disk.Bsize)), store.DefaultCapacityBytes), maxStoreMB<<20)
+}
+
 func newDefaultConfig() Config {
 	return Config{
 		MissionDirectory: "mission", DataDirectory: "data", StoreMB: store.DefaultCapacityBytes >> 20,
@@ -165,6 +185,7 @@ func LoadDroneConfig(path string) (DroneConfig, error) {
 // LoadHandheldConfig reads and validates a handheld's configuration file.
 func LoadHandheldConfig(path string) (HandheldConfig, error) {
 	c := HandheldConfig{Config: newDefaultConfig(), API: APIConfig{Address: "127.0.0.1:8470"}}
+	c.StoreMB = 0
 	err := decodeFile(path, &c, &c.Config)
 	if err != nil {
 		return c, err
@@ -228,8 +249,8 @@ func (c *Config) validate() error {
 	if c.MissionDirectory == "" || c.DataDirectory == "" {
 		return errors.New("mission_directory and data_directory must not be empty")
 	}
-	if c.StoreMB < 64 || c.StoreMB > 1<<20 {
-		return fmt.Errorf("store_mb is %d, expected 64 to %d", c.StoreMB, 1<<20)
+	if c.StoreMB != 0 && c.StoreMB < 64 || c.StoreMB > maxStoreMB {
+		return fmt.Errorf("store_mb is %d, expected 64 to %d, or 0 for a share of the disk", c.StoreMB, maxStoreMB)
 	}
 	for _, addresses := range [][]netip.AddrPort{{c.Radio.Listen}, c.Radio.MeshPeers, c.Radio.AccessPeers} {
 		for _, address := range addresses {

@@ -14,6 +14,7 @@ import (
 	"github.com/mdlayher/wifi"
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/net/radio"
@@ -155,4 +156,15 @@ func TestBroadcastAddressesSurviveAMissingInterface(t *testing.T) {
 	addresses, err := listBroadcastAddresses([]string{"absent0", loopback.Name}, 7447)
 	require.ErrorContains(t, err, "interface absent0")
 	require.Contains(t, addresses, netip.MustParseAddrPort("127.255.255.255:7447"))
+}
+
+func TestStoreOfAHandheldIsSizedByTheDisk(t *testing.T) {
+	directory := t.TempDir()
+	config, err := LoadHandheldConfig(writeFile(t, filepath.Join(directory, "handheld.yaml"), "radio: {access_interfaces: [wlan0]}\ndata_directory: absent/data\n"))
+	require.NoError(t, err)
+	var disk unix.Statfs_t
+	require.NoError(t, unix.Statfs(directory, &disk))
+	require.InEpsilon(t, min(max(0.4*float64(disk.Blocks)*float64(disk.Bsize), 4<<30), 1<<40), config.getStoreBytes(), 0.01)
+	config.StoreMB = 64
+	require.EqualValues(t, 64<<20, config.getStoreBytes())
 }

@@ -128,7 +128,7 @@ func (r Restoration) adoptStores(staging string, result *RestoreResult) error {
 
 func openStoreConfig(path string) (store.Config, error) {
 	fileSystem, err := host.OpenDirectory(path)
-	return store.Config{FileSystem: fileSystem, Entropy: rand.Reader}, err
+	return store.Config{FileSystem: fileSystem, Entropy: rand.Reader, CapacityBytes: maxStoreMB << 20}, err
 }
 
 // appendToFile creates a file that only its owner can access, as the token file must be.
