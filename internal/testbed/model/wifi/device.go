@@ -18,6 +18,8 @@ const (
 	// A drone listens for radarCheckTime before it first sends on a channel with radar detection. After a radar
 	// it must leave within radarMoveTime, and the channel is barred for radarBarTime.
 	radarCheckTime, radarMoveTime, radarBarTime = time.Minute, time.Second, 30 * time.Minute
+	// radarCheckLifetime is for how long Linux keeps a channel checked after the radio has left it.
+	radarCheckLifetime = 2 * time.Second
 	// minSurveyInterval is the least time between two readings of a survey, as in field mode.
 	minSurveyInterval = 4 * time.Millisecond
 	maxWindowSlots    = 1<<15 - 1
@@ -37,8 +39,7 @@ type device struct {
 	channelIndex int
 	tuning       tuning
 	// The state of radar detection, by channel number.
-	isChecked   map[int]bool
-	barredUntil map[int]time.Duration
+	checkedUntil, barredUntil map[int]time.Duration
 	// leaveTime is when a radar turns the radio off, or never.
 	leaveTime      time.Duration
 	hasRadarNotice bool
@@ -47,7 +48,7 @@ type device struct {
 }
 
 func newDevice(port *Port, role radio.Role) *device {
-	return &device{port: port, role: role, channelIndex: -1, tuning: tuning{TunedAt: -1}, leaveTime: never, isChecked: map[int]bool{}, barredUntil: map[int]time.Duration{}}
+	return &device{port: port, role: role, channelIndex: -1, tuning: tuning{TunedAt: -1}, leaveTime: never, checkedUntil: map[int]time.Duration{}, barredUntil: map[int]time.Duration{}}
 }
 
 func (d *device) isOn() bool { return d.channelIndex >= 0 }
@@ -65,7 +66,7 @@ func (d *device) GetRole() radio.Role { return d.role }
 
 // ListChannels implements radio.Device.
 func (d *device) ListChannels() (channels []radio.ChannelInfo) {
-	d.finishRadarCheck()
+	d.renewRadarCheck()
 	for index := range d.port.hub.profile {
 		c := &d.port.hub.profile[index]
 		for position := 0; c.Role == d.role && position < len(c.Numbers); position++ {
@@ -83,17 +84,17 @@ func (d *device) getState(c *hardware.Channel, number int) radio.ChannelState {
 	switch barredUntil, wasBarred := d.barredUntil[number]; {
 	case wasBarred && d.port.hub.now() < barredUntil:
 		return radio.ChannelBarred
-	case c.HasRadarDetection && d.port.id.IsDrone() && !d.isChecked[number]:
+	case c.HasRadarDetection && d.port.id.IsDrone() && d.port.hub.now() >= d.checkedUntil[number]:
 		return radio.ChannelUnchecked
 	}
 	return radio.ChannelAvailable
 }
 
-// finishRadarCheck marks the present channel as checked if the radio has listened for long enough.
-func (d *device) finishRadarCheck() {
+// renewRadarCheck marks the present channel as checked, for radarCheckLifetime, if the radio has listened for long enough.
+func (d *device) renewRadarCheck() {
 	if d.isOn() && d.leaveTime == never && d.port.hub.now() >= d.tuning.SendAt {
 		for _, number := range d.tuning.listNumbers(d.getChannel()) {
-			d.isChecked[number] = true
+			d.checkedUntil[number] = d.port.hub.now() + radarCheckLifetime
 		}
 	}
 }
@@ -120,7 +121,7 @@ func (t *tuning) validate(c *hardware.Channel, id mesh.NodeID) error {
 
 // Configure implements radio.Device.
 func (d *device) Configure(settings radio.Settings) error {
-	d.finishRadarCheck()
+	d.renewRadarCheck()
 	if settings.Channel == 0 {
 		d.turnOff()
 		return nil
@@ -220,7 +221,7 @@ func (d *device) detectRadar() {
 	case d.leaveTime == never && now >= d.tuning.ListenAt && d.port.hub.model.IsUnderRadar(d.port.id, now):
 		d.leaveTime, d.hasRadarNotice = now+radarMoveTime, true
 		for _, number := range d.tuning.listNumbers(d.getChannel()) {
-			d.isChecked[number], d.barredUntil[number] = false, now+radarBarTime
+			d.checkedUntil[number], d.barredUntil[number] = 0, now+radarBarTime
 		}
 	}
 }

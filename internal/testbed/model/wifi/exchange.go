@@ -64,7 +64,7 @@ func (s *station) startExchange(category radio.Category) {
 	if e.peer != &s.broadcasts {
 		e.rateIndex, e.isSample = e.peer.rates.chooseRate(s, q)
 	}
-	if e.peer == &s.broadcasts || e.isSample {
+	if e.peer == &s.broadcasts || e.isSample || category == radio.CategoryVoice { // Linux aggregates no voice packets
 		waiting = waiting[:1]
 	}
 	maxBytes := hardware.Rates[e.rateIndex].GetMaxFrameBytes()
@@ -89,8 +89,8 @@ func (s *station) startExchange(category radio.Category) {
 func (s *station) sendData() {
 	data := s.exchange.getDataFrame()
 	s.exchange.isCleared, s.exchange.hasSentData = false, true
-	s.countDataFrame(data.duration)
 	s.startSignal(data)
+	s.countDataFrame(data.duration)
 }
 
 // continueExchange runs when the data frame is due after a CTS, or when a response has not come in time.
@@ -123,7 +123,7 @@ func (s *station) finishFrame(addressed *reception, isDecoded bool) {
 		}})
 	default:
 		decoded := s.receiveData(addressed)
-		s.awaitResponse(addressed, decoded != 0, response{decoded: decoded, frame: frame{
+		s.awaitResponse(addressed, decoded != 0 && s.getSynchronizationEnd(addressed) == never, response{decoded: decoded, frame: frame{
 			frameAcknowledgement, s.index, x.widthMHz, minPreambleSINR, s.exchange.getAcknowledgementTime(), 0,
 		}})
 	}

@@ -105,9 +105,21 @@ func (s *station) removeIdlePeer() bool {
 	return true
 }
 
+// hasDroneToFollow reports whether a drone that may send on the channel is within the station's range.
+func (s *station) hasDroneToFollow() bool {
+	for _, index := range s.members { // the drones come first
+		if other := s.stations[index]; !other.id.IsDrone() {
+			break
+		} else if s.now >= other.SendAt && s.levels.perMilliwatt*hardware.ToRatio(other.PowerDBm)*s.environment.GetGain(s.index, other.index) >= minPreambleSINR*noiseLevel {
+			return true
+		}
+	}
+	return false
+}
+
 func (s *station) enqueuePacket(p *packet) {
 	destination := &s.broadcasts
-	if s.packetCount == maxQueuedPackets {
+	if s.packetCount == maxQueuedPackets || s.channel.HasRadarDetection && s.id.IsHandheld() && !s.hasDroneToFollow() {
 		s.statistics.QueueDrops++
 		destination = nil
 	} else if p.Peer != 0 {

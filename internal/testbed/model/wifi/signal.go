@@ -104,7 +104,8 @@ type frame struct {
 // signal is the latest frame of a station.
 type signal struct {
 	frame
-	start, end time.Duration
+	start, end  time.Duration
+	controlTime time.Duration // the part of duration that carries control traffic
 	pathList
 	levels     []level // parallel to paths
 	receptions []reception
@@ -124,7 +125,7 @@ func (s *station) isTransmitting() bool { return s.signalTimer.IsScheduled() }
 func (s *station) startSignal(sent frame) {
 	s.updatePaths()
 	x, now := &s.signal, s.now
-	x.frame, x.start, x.end, x.receptions = sent, now, now+sent.duration, x.receptions[:0]
+	x.frame, x.start, x.end, x.controlTime, x.receptions = sent, now, now+sent.duration, 0, x.receptions[:0]
 	s.events.Schedule(&s.signalTimer, x.end)
 	s.transmitTime += sent.duration
 	s.senseCarrier(s)
@@ -174,6 +175,9 @@ func (s *station) decodePreamble(sender *station, received level) {
 		return
 	}
 	s.locked, s.peak = x, s.energy
+	if s.watchCount > 0 { // the frame that was arriving is lost from here on
+		s.histories[s.index] = append(s.histories[s.index], energySample{s.now, ownLevel})
+	}
 	historyStart := -1
 	if x.frameType == frameData && (x.receiver == s.index || s.IsMonitoring) {
 		historyStart = len(s.histories[s.index])
@@ -193,6 +197,9 @@ func (s *station) endSignal() {
 		receiver := r.station
 		if receiver.hasLeft {
 			continue
+		}
+		if x.controlTime > 0 {
+			receiver.countControlTime(x.controlTime)
 		}
 		isLocked := receiver.locked == x
 		isWhole := isLocked && float64(r.level) >= x.minSINR*float64(receiver.peak-r.level+noiseLevel)
@@ -247,6 +254,17 @@ func (s *station) getSignalDBm(r *reception) int8 {
 	return int8(math.Round(s.channel.Band.NoiseDBm + hardware.ToDecibels(ratio)))
 }
 
+// getSynchronizationEnd returns when the receiver of r stopped following the station's data frame, because it began to
+// send or decoded another preamble. It returns never if it did not.
+func (s *station) getSynchronizationEnd(r *reception) time.Duration {
+	for _, sample := range s.histories[r.station.index][r.historyStart:] {
+		if sample.energy >= ownLevel {
+			return sample.at
+		}
+	}
+	return never
+}
+
 // decodePackets returns a bit for each packet of the station's data frame whose worst SINR at r suffices.
 func (s *station) decodePackets(r *reception) (decoded uint64) {
 	x, history := &s.signal, s.histories[r.station.index][r.historyStart:]
@@ -269,11 +287,11 @@ func (s *station) decodePackets(r *reception) (decoded uint64) {
 	if !hasSINR(x.start, from, minPreambleSINR) {
 		return 0
 	}
-	loss, byteCount := s.environment.getLoss(s.index, r.station.index, s.now), 0
+	loss, end, byteCount := s.environment.getLoss(s.index, r.station.index, s.now), s.getSynchronizationEnd(r), 0
 	for position, p := range s.exchange.packets {
 		byteCount += p.getAirBytes()
 		to := x.start + hardware.PreambleTime + (x.duration-hardware.PreambleTime)*time.Duration(byteCount)/time.Duration(s.exchange.byteCount)
-		if hasSINR(from, to, x.minSINR) && (loss == 0 || s.random.Float64() >= loss) {
+		if to <= end && hasSINR(from, to, x.minSINR) && (loss == 0 || s.random.Float64() >= loss) {
 			decoded |= 1 << position
 		}
 		from = to

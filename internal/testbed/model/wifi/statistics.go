@@ -34,8 +34,9 @@ type Statistics struct {
 	Unicasts   uint64 `json:"unicasts"`
 	Collisions uint64 `json:"collisions"`
 	// Retries counts the transmissions of packets after their first attempt.
-	Retries        uint64 `json:"retries"`
-	RetryDrops     uint64 `json:"retry_drops"`
+	Retries    uint64 `json:"retries"`
+	RetryDrops uint64 `json:"retry_drops"`
+	// QueueDrops includes the packets of a handheld that has no drone to follow on a channel with radar detection.
 	QueueDrops     uint64 `json:"queue_drops"`
 	PeerTableDrops uint64 `json:"peer_table_drops"`
 	// UploadPackets counts the handhelds' packets of radio.KindBulk that reached their receiver, and
@@ -44,7 +45,7 @@ type Statistics struct {
 	OverheardPackets uint64 `json:"overheard_packets"`
 	// Handovers counts the handhelds that came from another channel.
 	Handovers uint64 `json:"handovers"`
-	// MaxControlFraction is the largest share of a second that one radio spent sending control traffic.
+	// MaxControlFraction is the largest share of a second in which one radio sent or heard control traffic.
 	MaxControlFraction float64 `json:"max_control_fraction"`
 	// Surveys holds the time that each drone spent on the channel, and how much of it was busy.
 	Surveys map[mesh.NodeID]mesh.Channel `json:"surveys"`
@@ -90,15 +91,12 @@ func (s *station) recordBusyTime() {
 }
 
 func (s *station) countDataFrame(duration time.Duration) {
-	if second := s.now.Truncate(time.Second); second != s.controlSecond {
-		s.controlSecond, s.controlTime = second, 0
-	}
 	frameKind := s.exchange.packets[0].Marking.Kind
 	for _, p := range s.exchange.packets {
 		usage, airtime := &s.statistics.Kinds[p.Marking.Kind], duration*time.Duration(p.getAirBytes())/time.Duration(s.exchange.byteCount)
 		usage.Packets, usage.Airtime = usage.Packets+1, usage.Airtime+airtime
 		if p.Marking.ControlBytes > 0 {
-			s.controlTime += airtime * time.Duration(p.Marking.ControlBytes) / time.Duration(max(p.Marking.ControlBytes, len(p.Data)))
+			s.signal.controlTime += airtime * time.Duration(p.Marking.ControlBytes) / time.Duration(max(p.Marking.ControlBytes, len(p.Data)))
 		}
 		if p.attemptCount > 0 {
 			s.statistics.Retries++
@@ -108,6 +106,15 @@ func (s *station) countDataFrame(duration time.Duration) {
 		}
 	}
 	s.statistics.Kinds[frameKind].Frames++
+	s.countControlTime(s.signal.controlTime)
+}
+
+// countControlTime adds control traffic that the station has sent, or whose preamble it has decoded.
+func (s *station) countControlTime(duration time.Duration) {
+	if second := s.now.Truncate(time.Second); second != s.controlSecond {
+		s.controlSecond, s.controlTime = second, 0
+	}
+	s.controlTime += duration
 	s.statistics.MaxControlFraction = max(s.statistics.MaxControlFraction, s.controlTime.Seconds())
 }
 

@@ -267,7 +267,7 @@ func TestChangeOfChannelLeavesTheRadioDeafAndSilent(t *testing.T) {
 }
 
 func TestRadarDetection(t *testing.T) {
-	f, first, second := newLineFixture(t, []float64{0, 5000}, []float64{100}, ""), accessSettings, accessSettings
+	f, first, second := newLineFixture(t, []float64{0, 5000}, []float64{100, 100}, ""), accessSettings, accessSettings
 	first.Channel, second.Channel = 52, 56
 	f.configure(first, d(0), d(1), h(0))
 	require.Equal(t, 1, f.countDelivered(d(0), h(0), radio.BroadcastAccess, 1), "a drone sends at once on the channel that it starts on")
@@ -287,10 +287,12 @@ func TestRadarDetection(t *testing.T) {
 
 	f.configure(second, d(0), h(0))
 	f.advanceTime(radarCheckTime - time.Second)
-	require.Equal(t, 1, f.countDelivered(h(0), d(0), radio.BroadcastAccess, 1), "a handheld need not listen first")
+	require.Zero(t, f.countDelivered(h(0), d(0), radio.BroadcastAccess, 1), "a handheld has no drone to follow yet")
 	require.Zero(t, f.countDelivered(d(0), h(0), radio.BroadcastAccess, 1))
 	f.advanceTime(time.Second)
 	require.Len(t, f.receive(h(0)), 1)
+	f.configure(second, h(1))
+	require.Equal(t, 1, f.countDelivered(h(1), d(0), radio.BroadcastAccess, 1), "a handheld need not listen first")
 
 	getState := func(number int) radio.ChannelState {
 		channels := device.ListChannels()
