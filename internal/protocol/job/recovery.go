@@ -78,9 +78,11 @@ func (r *Requester) storeRefusalReason(job *openJob, now time.Duration) {
 }
 
 // applyRestore follows recoverLedger. A backup may lack the outcome of any job that is open in it.
+//
+// A camera's jobs continue as after a crash. Nobody would submit their images again, and a second scan gives the same result.
 func (l *ledger) applyRestore() {
 	acknowledgement, isPending := store.FindPendingRestore(l.store, restoreKey)
-	if !isPending {
+	if !isPending || l.environment.Self.ID.IsCamera() {
 		return
 	}
 	operations := []store.Operation{acknowledgement}

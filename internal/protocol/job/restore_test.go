@@ -87,6 +87,17 @@ func TestRestoredJobWithoutATombstoneIsUnknownAndNeverRunsAgain(t *testing.T) {
 	}
 }
 
+func TestRestoredCameraScansTheImagesOfItsOpenJobs(t *testing.T) {
+	s, request, camera := newTestSwarm(t, 2), newRequest(), mesh.DroneID(0).GetCamera()
+	request.AllowLate = true
+	s.startHandheld(s.AddNode(camera))
+	id := s.submitJob(request)
+	s.Run(200 * time.Millisecond)
+	s.restoreBackup(s.handheld.Disk.Clone())
+	s.ConnectAll()
+	require.Equal(t, Succeeded, s.waitForState(id, 2*time.Minute, State.IsFinal).State)
+}
+
 func TestRestoreAppliesOnlyToTheJobsOfItsBackup(t *testing.T) {
 	s := newTestSwarm(t, 2)
 	s.restoreBackup(s.handheld.Disk.Clone())

@@ -149,6 +149,32 @@ func TestWaitingFramesOfAWithdrawnVideoSendNoReport(t *testing.T) {
 	require.True(t, finished.IsWithdrawn, "after the scan")
 }
 
+// restoredJobs shows the outcome of each job as unknown, as after a restore, unless the job is a retry.
+type restoredJobs struct{ service.Jobs }
+
+func (j restoredJobs) Find(id string) (job.Status, error) {
+	status, err := j.Jobs.Find(id)
+	return hideOutcome(status), err
+}
+
+func (j restoredJobs) Submit(request job.Request) (job.Status, error) {
+	status, err := j.Jobs.Submit(request)
+	return hideOutcome(status), err
+}
+
+func hideOutcome(status job.Status) job.Status {
+	if status.State.IsFinal() && strings.Contains(status.IdempotencyKey, "video/") {
+		status.State, status.Output = job.Unknown, nil
+	}
+	return status
+}
+
+func TestFrameWithAnUnknownOutcomeIsScannedAgain(t *testing.T) {
+	f := newFixture(t, inprocess.Options{Adapt: func(member *service.Member) { member.Jobs = restoredJobs{member.Jobs} }})
+	library, _ := f.openLibrary()
+	f.requirePeople(library, f.uploadClip(library))
+}
+
 func TestUploadOpensNoOtherFileOfTheDataDirectory(t *testing.T) {
 	f := newFixture(t, inprocess.Options{})
 	root, err := os.OpenRoot(f.directory)

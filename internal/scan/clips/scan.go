@@ -92,7 +92,8 @@ func (l *Library) submitFrame(ctx context.Context, user service.User, scanning *
 	return submitted, err
 }
 
-// runJob returns a final job. It repeats a request that fails with a transient error.
+// runJob returns a final job. It repeats a request that fails with a transient error, and retries a job whose outcome is
+// unknown, as after a restore, because the video's file is deleted after its scan.
 func (l *Library) runJob(ctx context.Context, scanning *entry, request service.JobRequest) (service.Job, error) {
 	l.mutex.Lock()
 	user := service.User{Handheld: l.handheld, Phone: scanning.SubmittedBy}
@@ -101,6 +102,10 @@ func (l *Library) runJob(ctx context.Context, scanning *entry, request service.J
 		current, err := l.submitFrame(ctx, user, scanning, request)
 		for err == nil && !current.State.IsFinal() {
 			current, err = user.AwaitJob(ctx, current.ID.String(), time.Minute)
+		}
+		if err == nil && current.State == job.Unknown {
+			request.RetryOf = current.ID.String()
+			continue
 		}
 		if err == nil || errors.Is(err, job.ErrInvalidRequest) || errors.Is(err, job.ErrKeyConflict) || errors.Is(err, store.ErrCorrupt) {
 			return current, err
