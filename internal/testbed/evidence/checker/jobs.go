@@ -116,18 +116,17 @@ func (c *checker) isConsistentAfterRollback(record *history.Job, index int) bool
 }
 
 // checkOutcomeTime gives a handheld that was down when a limit passed refusalLimit from its restart. A job that a
-// drone may have then waits for its answer, so the limit holds only for one that reached no drone.
+// drone may have then waits for its answer, so its limit counts from when that drone was in reach.
 func (c *checker) checkOutcomeTime(record *history.Job) {
 	submitted, outcome := record.Submitted, record.GetOutcome()
 	elapsed := outcome.Time - submitted.Time
 	switch {
 	case c.timeline.GetRestartTime(submitted.Handheld, submitted.Time, outcome.Time) >= outcome.Time-refusalLimit:
-	case c.mayHaveAwaitedDrones(record):
-	case outcome.Status == job.Refused && elapsed > refusalLimit:
+	case outcome.Status == job.Refused && elapsed > refusalLimit && !c.mayHaveAwaitedDrones(record):
 		c.addViolation(P4, "%s was refused after %v; the limit is %v", record.ID, elapsed.Duration(), refusalLimit.Duration())
 	case record.Accepted == nil && hasFailed(outcome, job.ReasonDeadline) && !c.isLongUploadInFaultRun(record):
 		c.addViolation(P4, "%s was neither accepted nor refused, and failed after %v", record.ID, elapsed.Duration())
-	case outcome.Status != job.Refused && !submitted.AllowLate && elapsed > record.GetDeadline()+commitAllowance:
+	case outcome.Status != job.Refused && !submitted.AllowLate && elapsed > record.GetDeadline()+commitAllowance && !c.mayHaveAwaitedDrones(record):
 		c.addViolation(P4, "%s %s after %v, with no outcome at its deadline of %v", record.ID, outcome.Status, elapsed.Duration(), record.GetDeadline().Duration())
 	}
 }

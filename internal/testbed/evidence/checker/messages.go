@@ -8,6 +8,9 @@ import (
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/history"
 )
 
+// minBlockedTime is how long a message must wait for its predecessor before it is early: 30 s on a clock that may be 3% fast.
+const minBlockedTime = 29 * history.Second
+
 func (c *checker) checkMessage(sent *history.Message) {
 	if sent.Sender == 0 {
 		c.addViolation(P3, "%s was acknowledged or delivered but never submitted", sent.ID)
@@ -103,10 +106,12 @@ func (c *checker) checkEarlyIsListed(sent *history.Message, recipient mesh.NodeI
 	}
 }
 
-// lacksEarlierMessage reports whether, before the time at, the ordered list of recipient lacked a message that the sender of sent had sent it earlier.
+// lacksEarlierMessage reports whether, before the time at, the ordered list of recipient lacked a message that the sender of sent had sent it earlier,
+// and at least minBlockedTime ago.
 func (c *checker) lacksEarlierMessage(sent *history.Message, recipient mesh.NodeID, at history.Micros) bool {
 	return slices.ContainsFunc(c.index.Messages, func(other *history.Message) bool {
-		return other.Sender == sent.Sender && other.SendOrder < sent.SendOrder && slices.Contains(other.Recipients, recipient) && !isListed(other, recipient, at)
+		return other.Sender == sent.Sender && other.SendOrder < sent.SendOrder && other.SubmittedAt <= at-minBlockedTime &&
+			slices.Contains(other.Recipients, recipient) && !isListed(other, recipient, at)
 	})
 }
 

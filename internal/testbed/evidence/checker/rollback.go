@@ -10,10 +10,13 @@ import (
 )
 
 const (
-	// minRecoveryTime is how long a restarted handheld must ask for a tombstone before it ends a job without a result.
-	minRecoveryTime = 750 * history.Second / 1000
+	// minRecoveryTime is how long a restarted handheld must ask for a tombstone before it ends a job without a result:
+	// 0.8 s on a clock that may be 3% fast.
+	minRecoveryTime = 775 * history.Second / 1000
 	// minSilenceTime is how long it must ask before a job ends as unknown: 60 s on a clock that may be 3% fast.
 	minSilenceTime = 58 * history.Second
+	// maxQueryTime is how long a drone in reach may go unasked in that silence: two of the handheld's floods.
+	maxQueryTime = 21 * history.Second
 	// minCrashedExecutions is how many executions must end with their drones before a job may fail for that.
 	minCrashedExecutions = 4
 )
@@ -28,7 +31,7 @@ func isTimeout(outcome *history.Event) bool {
 }
 
 // isRollbackTakenForCrash reports whether later is what a crash requires of a handheld whose disk was rolled
-// back to before the event earlier, with no tombstone in reach. It asked in vain and then timed the job out, or it took the outcome from
+// back to before the event earlier, with no tombstone in reach. It timed the job out after the drones' answers, or it took the outcome from
 // drones without a tombstone. Only an accepted job has a result.
 func (c *checker) isRollbackTakenForCrash(record *history.Job, earlier, later *history.Event) bool {
 	requester := record.Submitted.Handheld
@@ -38,7 +41,8 @@ func (c *checker) isRollbackTakenForCrash(record *history.Job, earlier, later *h
 	case !c.timeline.WasRolledBack(requester, earlier.Time, later.Time), c.wasTombstoneInReach(record, later.Time):
 		return false
 	case isTimeout(later):
-		return !record.Submitted.AllowLate && c.timeline.WasRolledBack(requester, earlier.Time, later.Time-minRecoveryTime)
+		return !record.Submitted.AllowLate && c.timeline.WasRolledBack(requester, earlier.Time, later.Time-minRecoveryTime) &&
+			(later.Status == job.Refused || c.mayHaveBeenHeld(record, later.Time))
 	case !c.isHeldWithoutTombstone(record, later.Time):
 		return false
 	case earlier.Status == job.Succeeded && later.Status == job.Succeeded:
@@ -49,19 +53,73 @@ func (c *checker) isRollbackTakenForCrash(record *history.Job, earlier, later *h
 	return !record.Submitted.AllowLate && isTimeout(earlier) && record.Accepted != nil && record.Accepted.Time <= earlier.Time
 }
 
-// mayBeUnknown reports whether the requester had asked for minSilenceTime since a restart, with no tombstone in reach.
-// With its own disk it must still get the outcome of an accepted job, which two drones have.
+// mayHaveBeenHeld reports whether a drone may have had a copy of the job after the requester's last restart before end.
+// A drone that restarts may get back a copy that it has released.
+func (c *checker) mayHaveBeenHeld(record *history.Job, end history.Micros) bool {
+	restartedAt := c.timeline.GetRestartTime(record.Submitted.Handheld, record.Submitted.Time, end)
+	return slices.ContainsFunc(record.Audit, func(entry history.AuditRecord) bool {
+		return entry.Kind == audit.Synced && (record.GetReleaseTime(entry) >= restartedAt || c.timeline.WasDroneRestarted(entry.Drone, entry.Time, end))
+	})
+}
+
+// mayBeUnknown reports whether the requester had asked for minSilenceTime since a restart, and no drone could end that wait.
+// With its own disk it must still get the outcome of an accepted or allow_late job, and the drones' denial of any other.
 func (c *checker) mayBeUnknown(record *history.Job, outcome *history.Event) bool {
 	requester, submittedAt := record.Submitted.Handheld, record.Submitted.Time
 	restartedAt := c.timeline.GetRestartTime(requester, submittedAt, outcome.Time)
-	return restartedAt >= submittedAt && outcome.Time-restartedAt >= minSilenceTime && !c.wasTombstoneInReach(record, outcome.Time) &&
-		(record.Accepted == nil || c.timeline.WasRolledBack(requester, submittedAt, outcome.Time))
+	wasAsked := func(drone mesh.NodeID) bool { return c.wasInReachUntil(requester, drone, outcome.Time) }
+	switch {
+	case restartedAt < submittedAt, outcome.Time-restartedAt < minSilenceTime, c.wasTombstoneInReach(record, outcome.Time):
+		return false
+	case c.timeline.WasRolledBack(requester, submittedAt, outcome.Time):
+		return !slices.ContainsFunc(record.Audit, func(entry history.AuditRecord) bool {
+			return c.isTombstoneKept(entry, restartedAt, outcome.Time) && wasAsked(entry.Drone)
+		})
+	case record.Accepted != nil, record.Submitted.AllowLate:
+		return false
+	}
+	for index := range c.DroneCount {
+		if !wasAsked(mesh.DroneID(index)) {
+			return true
+		}
+	}
+	return false
 }
 
-// mayHaveAwaitedDrones reports whether the job had reached a drone and was open at a restart of its requester, or ended for lack of an answer.
+// wasInReachUntil reports whether drone ran in reach of handheld during the maxQueryTime before end.
+func (c *checker) wasInReachUntil(handheld, drone mesh.NodeID, end history.Micros) bool {
+	start := end - maxQueryTime
+	if c.WasInReach == nil && slices.ContainsFunc(c.index.Faults, func(fault history.Event) bool { return len(fault.Handhelds) == 0 && fault.Time <= end }) {
+		return false // any fault of the drones may have split them
+	}
+	for at := start; c.WasInReach != nil && at < end-history.Second; at += history.Second / 2 {
+		if !c.WasInReach(handheld, drone, at) {
+			return false
+		}
+	}
+	return c.timeline.WasDroneRunning(drone, start, end)
+}
+
+// mayHaveAwaitedDrones reports whether the job was open at a restart of its requester, and may have lacked its drones' answer until
+// refusalLimit before its outcome. A drone with a copy was in reach once it had taken a later item of that requester.
 func (c *checker) mayHaveAwaitedDrones(record *history.Job) bool {
-	outcome := record.GetOutcome()
-	return c.timeline.WasDown(record.Submitted.Handheld, record.Submitted.Time, outcome.Time) && (len(record.Audit) > 0 || outcome.Status == job.Unknown)
+	outcome, requester := record.GetOutcome(), record.Submitted.Handheld
+	restartedAt := c.timeline.GetRestartTime(requester, record.Submitted.Time, outcome.Time)
+	if restartedAt < record.Submitted.Time || len(record.Audit) == 0 && outcome.Status != job.Unknown {
+		return false
+	}
+	return c.timeline.WasRolledBack(requester, record.Submitted.Time, outcome.Time) || !slices.ContainsFunc(record.Audit, func(entry history.AuditRecord) bool {
+		return entry.Kind == audit.Synced && entry.Time < restartedAt && record.GetReleaseTime(entry) >= outcome.Time &&
+			c.timeline.WasDroneRunning(entry.Drone, entry.Time, outcome.Time) && c.hasAcceptedJob(entry.Drone, requester, restartedAt, outcome.Time-refusalLimit)
+	})
+}
+
+// hasAcceptedJob reports whether drone is named in the acceptance of a job that requester submitted from start on, and that came before end.
+func (c *checker) hasAcceptedJob(drone, requester mesh.NodeID, start, end history.Micros) bool {
+	return slices.ContainsFunc(c.index.Jobs, func(other *history.Job) bool {
+		return other.Submitted != nil && other.Submitted.Handheld == requester && other.Submitted.Time >= start &&
+			other.Accepted != nil && other.Accepted.Time < end && slices.Contains(other.Accepted.Drones, drone)
+	})
 }
 
 // wasTombstoneInReach reports whether the requester, at its last restart before end, could have asked a drone with a tombstone.
@@ -69,10 +127,14 @@ func (c *checker) wasTombstoneInReach(record *history.Job, end history.Micros) b
 	requester := record.Submitted.Handheld
 	restartedAt := c.timeline.GetRestartTime(requester, record.Submitted.Time, end)
 	return slices.ContainsFunc(record.Audit, func(entry history.AuditRecord) bool {
-		return (entry.Kind == audit.Tombstoned || c.isReceiptKept(entry, end)) && entry.Time < restartedAt && !c.timeline.WasDroneDiskLost(entry.Drone, entry.Time, end) &&
-			c.timeline.WasDroneRunning(entry.Drone, restartedAt, min(end, restartedAt+minRecoveryTime)) &&
+		return c.isTombstoneKept(entry, restartedAt, end) && c.timeline.WasDroneRunning(entry.Drone, restartedAt, min(end, restartedAt+minRecoveryTime)) &&
 			(c.WasInReach == nil || c.WasInReach(requester, entry.Drone, restartedAt))
 	})
+}
+
+// isTombstoneKept reports whether entry shows a tombstone that its drone had from start to end.
+func (c *checker) isTombstoneKept(entry history.AuditRecord, start, end history.Micros) bool {
+	return (entry.Kind == audit.Tombstoned || c.isReceiptKept(entry, end)) && entry.Time < start && !c.timeline.WasDroneDiskLost(entry.Drone, entry.Time, end)
 }
 
 // isReceiptKept reports whether entry is a release for a receipt, on a drone that did not restart before end.

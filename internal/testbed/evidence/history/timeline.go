@@ -135,7 +135,7 @@ func (t *Timeline) IsAffected(job *Job) bool {
 		if record.Kind != audit.Synced && record.Kind != audit.Holding {
 			continue
 		}
-		faults := t.getDroneFaults(record.Drone, max(acceptedAt, record.Time), min(finishedAt, job.getReleaseTime(record)))
+		faults := t.getDroneFaults(record.Drone, max(acceptedAt, record.Time), min(finishedAt, job.GetReleaseTime(record)))
 		if slices.ContainsFunc(faults, func(fault *Event) bool { return fault.FaultKind != FaultRestart }) {
 			return job.Accepted != nil
 		}
@@ -143,8 +143,8 @@ func (t *Timeline) IsAffected(job *Job) bool {
 	return false
 }
 
-// getReleaseTime returns when the drone of stored next deleted its copy, or Never.
-func (j *Job) getReleaseTime(stored AuditRecord) Micros {
+// GetReleaseTime returns when the drone of stored next deleted its copy, or Never.
+func (j *Job) GetReleaseTime(stored AuditRecord) Micros {
 	for _, record := range j.Audit {
 		if record.Kind == audit.Released && record.Drone == stored.Drone && record.Time >= stored.Time {
 			return record.Time
