@@ -19,7 +19,7 @@ from recording import TranscriptWriter, open_connection, start_thread
 from response_rules import FINAL_JOB_STATES, LIST_LIMIT, TAKEOVER_DEADLINE_MS
 from transcript import MARKER
 
-HTTP_TIMEOUT_S, DRAIN_TIMEOUT_S = 30, 60
+HTTP_TIMEOUT_S, DRAIN_TIMEOUT_S = 30, 90  # a job may wait 60 s for a destroyed drone
 RETRY_DELAY_S = 0.05
 QUIET_PERIOD_S = 17  # above the longest interval between probes of an absent recipient
 STREAM_DELAY_S = 1  # lets the stream catch up with the last inbox page
@@ -132,7 +132,8 @@ class HandheldClient:
         fields, data = self.fetch_response(path, body, {"Idempotency-Key": key} if body else None)
         content = json.loads(data)
         if kind == "inbox_page":
-            content["deliveries"] = [summarize_content(delivery) for delivery in content["deliveries"]]
+            for name in ("deliveries", "repeats"):
+                content[name] = list(map(summarize_content, content[name]))
         elif "undelivered" in content:
             content["undelivered"] = [contact["id"] for contact in content["undelivered"]]
         for name in ("text", "recipients"):
@@ -228,7 +229,7 @@ class HandheldClient:
             deliveries, start, page = [], f"tail={LIST_LIMIT}", {"more": True}
             while page["more"]:
                 page = json.loads(self.fetch_response(f"inbox?{start}&limit={LIST_LIMIT}", handheld_id=recipient)[1])
-                deliveries, start = deliveries + page["deliveries"], f"after={page['next_cursor']}"
+                deliveries, start = deliveries + page["deliveries"] + page["repeats"], f"after={page['next_cursor']}"
             is_found = any(delivery["id"] == message["id"] for delivery in deliveries)
             self.write_entry("delivery_lookup", key=key, recipient=recipient, requested_us=requested_at, entry_count=len(deliveries), is_found=is_found)
 
@@ -262,9 +263,9 @@ class HandheldClient:
                     last_event_id = event.get("id", last_event_id)
                     if event.get("event") == "gap":
                         self.write_entry("stream_gap")
-                    elif event.get("event") == "message":
+                    elif event.get("event") in ("message", "repeat"):
                         delivery = summarize_content(json.loads(event["data"]))
-                        self.write_entry("stream_delivery", body=delivery)
+                        self.write_entry("stream_delivery", body=delivery, is_beside=event["event"] == "repeat")
                         if "key" in delivery:
                             self.session.last_delivery_s.value = time.monotonic()
                         if generator.random() < 0.03:

@@ -6,7 +6,7 @@ import math
 SECOND = 1_000_000
 NEVER = math.inf
 
-Delivery = collections.namedtuple("Delivery", "time recipient message_id sender digest")
+Delivery = collections.namedtuple("Delivery", "time recipient message_id sender digest flag was_early")
 CopyChange = collections.namedtuple("CopyChange", "time drone is_synced")
 Outage = collections.namedtuple("Outage", "start end disk")
 
@@ -22,12 +22,13 @@ class Item:
 
 
 class Job(Item):
-    __slots__ = ("size_bytes", "deadline", "allow_late", "outcomes", "executions", "opened_at", "is_durable")
+    __slots__ = ("size_bytes", "deadline", "allow_late", "outcomes", "executions", "opened_at", "is_durable", "recovery_times")
 
     def __init__(self, event):
         super().__init__(event, event["job"])
         self.size_bytes, self.deadline = event["size_bytes"], event["deadline_ms"] * 1000
         self.allow_late, self.outcomes, self.executions = event.get("allow_late", False), [], []
+        self.recovery_times = None  # of the responses that showed `recovering`; None without a transcript
         self.is_durable = event.get("is_durable", False)
         self.opened_at = min(event.get("opened_us", NEVER), self.submitted_at)  # earlier if an unanswered POST created the job
 
@@ -42,12 +43,13 @@ class Job(Item):
 
 
 class Message(Item):
-    __slots__ = ("recipients", "digest", "send_index", "first_deliveries", "is_rejected")
+    __slots__ = ("recipients", "digest", "send_index", "first_deliveries", "listed_times", "is_rejected")
 
     def __init__(self, event, send_index):
         super().__init__(event, event["message"])
         self.recipients, self.digest, self.send_index = event["recipients"], event["digest"], send_index
         self.first_deliveries, self.is_rejected = {}, False
+        self.listed_times = {}  # of the first delivery without a flag, by recipient
 
     def get_delivery_time(self, recipient):
         return self.first_deliveries.get(recipient, NEVER)
@@ -82,7 +84,7 @@ class Evidence:
         """Adds a history event. Those of one handheld must come in the order of their occurrence."""
         kind = event["event"]
         if kind == "message_delivered":
-            self.deliveries.append(Delivery(event["time_us"], event["handheld"], event["message"], event["sender"], event["digest"]))
+            self.deliveries.append(Delivery(event["time_us"], event["handheld"], event["message"], event["sender"], event["digest"], event.get("flag"), event.get("was_early", False)))
         elif kind == "message_submitted":
             self._add_item(self.messages, Message(event, len(self.messages)))
         elif kind == "job_submitted":
@@ -130,6 +132,8 @@ class Evidence:
         for delivery in self.deliveries:
             if message := self.messages.get(delivery.message_id):
                 message.first_deliveries.setdefault(delivery.recipient, delivery.time)
+                if not delivery.flag:
+                    message.listed_times.setdefault(delivery.recipient, delivery.time)
 
     def is_down_at_end(self, node):
         return any(outage.end == NEVER for outage in self.outages.get(node, ()))

@@ -1,14 +1,12 @@
 """A mock ArduCopter in loiter mode that sends MAVLink 1 telemetry to a drone's `udpin` endpoint."""
 
-import math
 import socket
 import struct
 import time
 
-from field_swarm import ORIGIN, get_node_index
+from field_swarm import convert_to_position, get_node_index
 
 BASE_PORT = 14500
-METERS_PER_DEGREE = 111_195
 HEARTBEAT, SYS_STATUS, GPS_RAW_INT, GLOBAL_POSITION_INT = (0, 50), (1, 124), (24, 24), (33, 104)  # message ID and CRC_EXTRA
 
 
@@ -36,8 +34,7 @@ class MockAutopilot:
         self.frame_count += 1
 
     def send_telemetry(self, east_m: float, east_speed_mps: float = 0, battery_percent: int = 90) -> None:
-        latitude = round(ORIGIN[0] * 1e7)
-        longitude = round((ORIGIN[1] + east_m / METERS_PER_DEGREE / math.cos(math.radians(ORIGIN[0]))) * 1e7)
+        latitude, longitude = (round(degrees * 1e7) for degrees in convert_to_position(east_m).values())
         uptime_ms, speed_cmps = round((time.monotonic() - self.booted_s) * 1000), round(east_speed_mps * 100)
         self.send_frame(HEARTBEAT, struct.pack("<IBBBBB", 5, 2, 3, 0x81, 4, 3))  # loiter, quadrotor, ArduPilot, armed, active
         self.send_frame(SYS_STATUS, struct.pack("<3I2Hh6Hb", 0, 0, 0, 0, 16_000, -1, 0, 0, 0, 0, 0, 0, battery_percent))

@@ -76,13 +76,15 @@ class FieldClient:
         self.phone_tokens: dict[str, str] = {}
         self.inbox_cursors: dict[str, int] = collections.defaultdict(int)  # of follow_inbox, by person
 
-    def call(self, exchange: Exchange, body: bytes | None = None) -> Exchange:
-        """A body selects POST. A relative path starts at the handheld."""
+    def call(self, exchange: Exchange, body: bytes | None = None, token: str | None = None) -> Exchange:
+        """A body selects POST. A relative path starts at the handheld, and gets the person's token."""
         headers = {"Idempotency-Key": exchange.key} if body and exchange.key else {}
         path = exchange.path
         if not path.startswith("/"):
             path = f"/v1/handhelds/default/{path}".rstrip("/")
-            headers["Authorization"] = "Bearer " + (self.phone_tokens.get(exchange.node) or self.swarm.get_token(exchange.node))
+            token = self.phone_tokens.get(exchange.node) or self.swarm.get_token(exchange.node)
+        if token is not None:
+            headers["Authorization"] = "Bearer " + token
         exchange.sent_s = time.monotonic()
         try:
             with contextlib.closing(open_connection(f"127.0.0.1:{get_http_port(get_handheld(exchange.node))}", HTTP_TIMEOUT_S, exchange)) as connection:
@@ -139,9 +141,9 @@ class FieldClient:
         path = f"messages/{earlier.body.get('id')}?until={state}&wait={timeout_s}s"
         return self.call(Exchange("message", earlier.node, path, earlier.key, earlier.request))
 
-    def pair_phone(self, handheld: str, callsign: str) -> str:
+    def pair_phone(self, handheld: str, callsign: str, is_same_person: bool = False) -> str:
         """Returns the phone's address, which the other methods accept in place of a handheld."""
-        pairing = self.call(Exchange("other", handheld, "phones"), json.dumps({"callsign": callsign}).encode()).body
+        pairing = self.call(Exchange("other", handheld, "phones"), json.dumps({"callsign": callsign, "same_person": is_same_person}).encode()).body
         self.phone_tokens[pairing["address"]] = pairing["token"]
         return pairing["address"]
 

@@ -9,7 +9,7 @@ from field_swarm import wait_until
 from field_trial import DELIVERY_TIMEOUT_S, Trial
 from field_trials import REPAIR_S, SAMPLE_DIRECTORY, require_message_state, require_success, send_team_backlog, wait_for_acceptance
 from images import PERSON_IMAGE_PATH
-from transcript import SURVIVOR_REPORT_TYPE
+from transcript import is_new_report
 
 
 def require_reports(trial: Trial, handheld: str, jobs: list[Exchange]) -> list[dict]:
@@ -18,7 +18,7 @@ def require_reports(trial: Trial, handheld: str, jobs: list[Exchange]) -> list[d
 
     def read_reports() -> bool:
         for delivery in trial.client.follow_inbox(handheld):
-            if delivery.get("content_type") == SURVIVOR_REPORT_TYPE:
+            if is_new_report(delivery):
                 reports[delivery["data"]["job_id"]].append(delivery["data"])
         return len(reports) >= len(jobs)
 

@@ -8,8 +8,10 @@ import time
 
 from field_client import Exchange, run_concurrently
 from field_finding_trials import fetch_pictures, require_reports
+from field_rules import group_by_key
+from field_swarm import wait_until
 from field_trial import Trial
-from field_trials import require_success
+from field_trials import require_success, wait_for_quiet_inboxes
 from images import PERSON_IMAGE_PATH
 from recording import start_thread
 
@@ -44,9 +46,9 @@ def inject_faults(trial: Trial, end_s: float) -> None:
     swarm.set_links(None)
 
 
-def send_messages(trial: Trial, sender: str, addressees: list[str], generator: random.Random, end_s: float) -> None:
+def send_messages(trial: Trial, sender: str, addressees: list[str], generator: random.Random, end_s: float, round_index: int = 0) -> None:
     for index in itertools.takewhile(lambda _: time.monotonic() < end_s, itertools.count()):
-        key, addressee, is_mayday = f"{sender}-{index}", generator.choice(addressees), generator.random() < 0.02
+        key, addressee, is_mayday = f"{sender}-{round_index}-{index}", generator.choice(addressees), generator.random() < 0.02
         size_bytes = 100 if is_mayday or addressee == "all" else generator.choices([100, 3000, 40_000], [80, 17, 3])[0]
         repeat_until_answered(trial, key, lambda: trial.client.send_message(sender, addressee, size_bytes, key=key, is_mayday=is_mayday))
         time.sleep(generator.expovariate(15))
@@ -75,6 +77,36 @@ def run_random_faults(trial: Trial) -> None:
     for handheld in ("h3", "h0"):
         reports = require_reports(trial, handheld, jobs)
         fetch_pictures(trial, handheld, [report for report in reports if "thumbnail_attachment" in report])  # a crash may cost the preview
+
+
+def run_random_disk_losses(trial: Trial) -> None:
+    """Messages under random faults, in five rounds. After each, a drone and a handheld get an empty disk or their backup from an earlier round."""
+    (swarm, client), generator, backups = trial.start_swarm(5, 4), trial.generator, {}
+    trial.faults.blocked_senders.update(swarm.handhelds)  # a lost disk takes the queued predecessors of its messages with it
+    for round_index in range(5):
+        end_s = time.monotonic() + FAULT_DURATION_S / 5
+        threads = [
+            start_thread(send_messages, trial, sender, [addressee for addressee in [*swarm.handhelds, "all"] if addressee != sender], random.Random(generator.random()), end_s, round_index)
+            for sender in swarm.handhelds
+        ]
+        drone, handheld = generator.choice(swarm.drones), generator.choice(swarm.handhelds)
+        inject_faults(trial, end_s - FAULT_DURATION_S / 10)
+        backups.update({node: swarm.make_backup(node) for node in (drone, handheld) if generator.random() < 0.7 and wait_until(lambda: "status" in client.get_health(node), 10)})
+        inject_faults(trial, end_s)
+        for thread in threads:
+            thread.join()
+        swarm.set_links(" ".join("-".join(pair) for pair in itertools.combinations(swarm.processes, 2) if handheld not in pair))
+        for group in group_by_key(client.exchanges, "message"):
+            if group[-1].node == handheld and group[-1].body.get("state") == "queued":
+                client.wait_for_message(group[-1], "stored", 0)
+        time.sleep(1)  # its inbox syncs what it has received
+        trial.replace_disk(handheld, backups.get(handheld))
+        swarm.set_links(None)
+        swarm.start_node(handheld)
+        swarm.kill_node(drone)
+        swarm.replace_disk(drone, backups.get(drone))
+        swarm.start_node(drone)
+    wait_for_quiet_inboxes(trial, swarm.handhelds)
 
 
 def run_backlog_faults(trial: Trial) -> None:

@@ -13,9 +13,11 @@ import sys
 import threading
 import time
 
+import field_backup_trials
 import field_finding_trials
 import field_handheld_trials
 import field_load_trials
+import field_loss_trials
 import field_random_trials
 import field_trials
 from checker import print_rules
@@ -24,7 +26,7 @@ from field_trial import Trial
 
 TRIAL_VARIABLE = "SWARMNET_ISOLATED_TRIAL"
 TRIALS = {
-    name.removeprefix("run_"): function for module in (field_trials, field_load_trials, field_handheld_trials, field_finding_trials, field_random_trials)
+    name.removeprefix("run_"): function for module in (field_trials, field_load_trials, field_handheld_trials, field_finding_trials, field_loss_trials, field_backup_trials, field_random_trials)
     for name, function in vars(module).items() if name.startswith("run_") and function.__module__ == module.__name__
 }
 

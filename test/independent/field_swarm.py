@@ -1,8 +1,10 @@
 """Runs real `swarmnet drone` and `swarmnet handhelds` processes on loopback addresses of a private network namespace."""
 
+import collections
 import collections.abc
 import itertools
 import json
+import math
 import os
 import pathlib
 import shutil
@@ -15,6 +17,7 @@ START_TIMEOUT_S, POLL_INTERVAL_S = 60, 0.05
 TEAM_SIZE = 3
 LINK_QUEUE_MS = 500
 ORIGIN = (-6.16, 35.75)  # latitude and longitude
+METERS_PER_DEGREE = 111_195
 
 
 def wait_until(condition: collections.abc.Callable[[], object], timeout_s: float) -> bool:
@@ -22,6 +25,10 @@ def wait_until(condition: collections.abc.Callable[[], object], timeout_s: float
     while not (is_met := bool(condition())) and time.monotonic() < deadline_s:
         time.sleep(POLL_INTERVAL_S)
     return is_met
+
+
+def convert_to_position(east_m: float) -> dict[str, float]:
+    return {"latitude": ORIGIN[0], "longitude": ORIGIN[1] + east_m / METERS_PER_DEGREE / math.cos(math.radians(ORIGIN[0]))}
 
 
 def get_handheld(person: str) -> str:
@@ -50,16 +57,21 @@ class FieldSwarm:
         self.executable, self.directory = executable, directory
         self.drones, self.handhelds = [f"d{index}" for index in range(drone_count)], [f"h{index}" for index in range(handheld_count)]
         self.processes: dict[str, subprocess.Popen] = {}
+        self.starts_s: dict[str, list[float]] = collections.defaultdict(list)
         rows = [f"rescuer{index},team{index // TEAM_SIZE},handheld\n" for index in range(handheld_count)]
         if has_command_post:
             rows[-1] = "post,,command-post\n"
         (directory / "devices.csv").write_text("".join(["callsign,team,role\n", *rows]))
-        self.run_command("init", "--origin=%f,%f" % ORIGIN, f"--drones={drone_count}", "--devices=devices.csv").check_returncode()
-        self.run_command("export").check_returncode()
+        self.require_command("init", "--origin=%f,%f" % ORIGIN, f"--drones={drone_count}", "--devices=devices.csv")
+        self.require_command("export")
         subprocess.run(["nft", "flush ruleset"], check=True)
 
     def run_command(self, *arguments: str, handheld: str = "none") -> subprocess.CompletedProcess:
         return subprocess.run([self.executable, *arguments], cwd=self.directory, env=self.get_environment(handheld), capture_output=True, text=True)
+
+    def require_command(self, *arguments: str) -> None:
+        if (completed := self.run_command(*arguments)).returncode:
+            raise RuntimeError(f"swarmnet {arguments} exited with {completed.returncode}: {completed.stderr}")
 
     def get_environment(self, node: str) -> dict[str, str]:
         return {**os.environ, "SWARMNET_PROFILE": str(self.directory / f"{node}.profile")}
@@ -82,6 +94,7 @@ class FieldSwarm:
         configuration = {"mission_directory": f"export/{node}", "data_directory": f"data/{node}", "radio": radio, **settings}
         configuration.update({"monitor": http_address} if is_drone else {"api": {"address": http_address}})
         (self.directory / f"{node}.yaml").write_text(json.dumps(configuration))
+        self.starts_s[node].append(time.monotonic())
         with open(self.directory / f"{node}.log", "a", encoding="utf-8") as log:
             command = [self.executable, "drone" if is_drone else "handhelds", "--config", f"{node}.yaml"]
             self.processes[node] = subprocess.Popen(command, cwd=self.directory, env=self.get_environment(node), stdout=log, stderr=log)
@@ -106,6 +119,17 @@ class FieldSwarm:
     def restore_disk(self, node: str, copy: pathlib.Path) -> None:
         shutil.rmtree(self.get_data_directory(node))
         copy.rename(self.get_data_directory(node))
+
+    def make_backup(self, node: str) -> pathlib.Path:
+        path, token_path = self.directory / f"{node}.backup", self.get_data_directory(node) / "api.token"
+        self.require_command("backup", f"--api=127.0.0.1:{get_http_port(node)}", f"--token-file={token_path}", str(path))
+        return path
+
+    def replace_disk(self, node: str, backup: pathlib.Path | None) -> None:
+        """Leaves a stopped node with the restored backup, or without a disk."""
+        shutil.rmtree(self.get_data_directory(node))
+        if backup:
+            self.require_command("restore", str(backup), str(self.get_data_directory(node)))
 
     def mount_small_disk(self, node: str, size_mib: int) -> None:
         """Must precede the node's first start. The mount ends with the trial's namespace."""

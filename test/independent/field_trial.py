@@ -40,6 +40,15 @@ class Trial:
     def wait_for_coverage(self, handheld: str) -> None:
         self.require("coverage", wait_until(lambda: self.client.get_status(handheld).get("drones"), START_TIMEOUT_S), "%s hears no drone", handheld)
 
+    def replace_disk(self, handheld: str, backup: pathlib.Path | None) -> None:
+        """Reads the inboxes of handheld to their end, kills it, and leaves it with the restored backup or without a disk. Its links must be cut."""
+        for person in self.list_persons():
+            if get_handheld(person) == handheld:
+                self.client.follow_inbox(person)
+        self.swarm.kill_node(handheld)
+        self.faults.disk_losses_s.setdefault(handheld, []).append(time.monotonic())
+        self.swarm.replace_disk(handheld, backup)
+
     def write_file(self, name: str, content: bytes) -> pathlib.Path:
         (self.directory / name).write_bytes(content)
         return self.directory / name
@@ -61,5 +70,6 @@ class Trial:
         self.require("no-exit", not self.swarm.list_exited_nodes(), "%s exited", self.swarm.list_exited_nodes())
 
     def check_record(self, scan: Scanner) -> None:
+        self.faults.starts_s = self.swarm.starts_s
         check_field_jobs(self.evidence, self.client.exchanges, self.faults, scan)
         check_field_messages(self.evidence, self.client.exchanges, self.faults, self.list_persons())

@@ -8,6 +8,7 @@ from evidence import NEVER, SECOND, Evidence, Job, Outage
 REFUSAL_LIMIT = 2 * SECOND
 START_LIMIT = SECOND // 2  # from the record of a restart to a running process
 COMMIT_LIMIT = SECOND // 2  # from the deadline to the durable outcome
+MIN_SILENCE, MAX_SILENCE = 58 * SECOND, 62 * SECOND  # the 60 s of coverage after which a job is `unknown`
 LONG_DEADLINE = 3_200_000  # above it, an admitted upload may outlast REFUSAL_LIMIT
 STANDARD_BYTES, STANDARD_LATENCY = 400_000, 3 * SECOND
 STABLE_AGE = 10 * SECOND
@@ -74,15 +75,48 @@ def get_time_limit(evidence: Evidence, job: Job, limit: int) -> float:
     return limit
 
 
+def may_drones_be_silent(evidence: Evidence, start: int, end: float) -> bool:
+    """Tells whether a fault may have kept a drone from answering between start and end."""
+    return any(node.startswith("d") and evidence.was_down(node, start, end) for node in evidence.outages) or any(
+        fault["kind"] in ("pause", "isolate") and fault["time_us"] <= end and start <= fault["time_us"] + fault.get("for_us", STABLE_AGE) for fault in evidence.faults
+    ) or any(not handhelds and first <= end and start <= last for first, last, handhelds in list_unstable_intervals(evidence))
+
+
+def get_recovery_limit(evidence: Evidence, job: Job, limit: float) -> float:
+    """Extends limit for a job that waits for the drones after a restart, if its clients were told so within limit.
+
+    The first acknowledgement after the restart proves coverage. The drones then have REFUSAL_LIMIT, or MAX_SILENCE under a fault.
+    """
+    restarts = list_restarts(evidence, job)
+    if not restarts or restarts[0].start > job.opened_at + limit:
+        return limit
+    restarted_at = restarts[-1].end
+    if job.recovery_times is not None and not any(restarted_at <= time <= job.opened_at + limit for time in job.recovery_times):
+        return limit
+    items = itertools.chain(evidence.jobs.values(), evidence.messages.values())
+    covered_at = min((item.acknowledged_at for item in items if item.origin == job.origin and item.submitted_at >= restarts[-1].start), default=NEVER)
+    duration = MAX_SILENCE if may_drones_be_silent(evidence, restarted_at, covered_at + REFUSAL_LIMIT) else REFUSAL_LIMIT
+    return max(limit, covered_at + duration - job.opened_at)
+
+
+def may_be_unknown(evidence: Evidence, job: Job) -> bool:
+    """Requires MIN_SILENCE after a restart, and a cause for that silence. With its own disk, a handheld must get the outcome of an accepted job."""
+    restarts = list_restarts(evidence, job)
+    if not restarts or job.get_finish_time() - restarts[-1].end < MIN_SILENCE:
+        return False
+    has_own_disk = all(outage.disk == "same" for outage in restarts)
+    return not (has_own_disk and job.acknowledged_at != NEVER) and may_drones_be_silent(evidence, job.opened_at, job.get_finish_time())
+
+
 def check_outcome_time(evidence, job):
     elapsed = job.get_finish_time() - job.opened_at
-    evidence.require("P1-known-outcome", job.get_status() != "unknown", "%s is unknown, although its requester's disk was not damaged", job.id)
+    evidence.require("P1-known-outcome", job.get_status() != "unknown" or may_be_unknown(evidence, job), "%s is unknown, although its drones could answer or had less than 60 s", job.id)
     if job.get_status() == "refused":
-        limit = get_time_limit(evidence, job, REFUSAL_LIMIT)
-        evidence.require("P4-refusal-time", elapsed <= limit, "%s was refused after %d us, limit %d us", job.id, elapsed, limit)
+        limit = get_recovery_limit(evidence, job, get_time_limit(evidence, job, REFUSAL_LIMIT))
+        evidence.require("P4-refusal-time", elapsed <= limit, "%s was refused after %d us, limit %s us", job.id, elapsed, limit)
     elif not job.allow_late:
-        limit = get_time_limit(evidence, job, job.deadline + COMMIT_LIMIT)
-        evidence.require("P4-deadline", elapsed <= limit, "%s finished after %d us, limit %d us", job.id, elapsed, limit)
+        limit = get_recovery_limit(evidence, job, get_time_limit(evidence, job, job.deadline + COMMIT_LIMIT))
+        evidence.require("P4-deadline", elapsed <= limit, "%s finished after %d us, limit %s us", job.id, elapsed, limit)
         if REFUSAL_LIMIT < job.deadline <= LONG_DEADLINE and job.outcomes[0].get("reason") == "deadline_exceeded":
             evidence.require("P4-decision", job.acknowledged_at != NEVER, "%s missed its deadline, neither accepted nor refused", job.id)
 

@@ -1,6 +1,8 @@
 """The promise about messages: P3."""
 
-from evidence import NEVER, SECOND
+from evidence import NEVER, SECOND, Delivery, Evidence, Message
+
+MIN_BLOCKED_TIME = 29 * SECOND  # the 30 s after which a message is `early`
 
 
 def check_messages(evidence):
@@ -12,9 +14,9 @@ def check_inboxes(evidence):
     """Requires unchanged content, each message once per recipient disk, and first deliveries in send order.
 
     The order of first deliveries holds across a loss of the recipient's disk. It starts anew when the
-    sender loses its disk.
+    sender loses its disk. An entry with a flag is outside that order, and an early one may get a second entry, which is in it.
     """
-    latest_by_stream, generations = {}, {}
+    latest_by_stream, previous_deliveries, ordered = {}, {}, set()
     for delivery in evidence.deliveries:
         message, recipient = evidence.messages.get(delivery.message_id), delivery.recipient
         evidence.require("no-invention", message, "%s received %s, which nobody sent", recipient, delivery.message_id)
@@ -22,14 +24,35 @@ def check_inboxes(evidence):
             continue
         is_unchanged = delivery.sender == message.origin and delivery.digest == message.digest and recipient in message.recipients
         evidence.require("P3-content", is_unchanged, "%s differs from its submission in sender, content or recipient", delivery)
-        generation, previous_generation = evidence.count_disk_losses(recipient, end=delivery.time), generations.get((message.id, recipient))
-        evidence.require("P3-no-duplicate", generation != previous_generation, "%s received %s twice", recipient, message.id)
-        generations[message.id, recipient] = generation
-        if previous_generation is None:
+        previous, previous_deliveries[message.id, recipient] = previous_deliveries.get((message.id, recipient)), delivery
+        has_lost_disk = previous and evidence.count_disk_losses(recipient, previous.time, delivery.time)
+        follows_early_entry = previous and previous.flag == "early" and delivery.was_early and not delivery.flag
+        evidence.require("P3-no-duplicate", not previous or has_lost_disk or follows_early_entry, "%s received %s twice", recipient, message.id)
+        if delivery.flag or delivery.was_early:
+            has_cause = has_flag_cause(evidence, message, delivery) if delivery.flag else follows_early_entry or evidence.count_disk_losses(recipient, message.submitted_at, delivery.time)
+            evidence.require("P3-flag", has_cause, "%s has no cause for its flag", delivery)
+        if not delivery.flag and (not previous or follows_early_entry) and (message.id, recipient) not in ordered:
+            ordered.add((message.id, recipient))
             stream = (message.origin, recipient, evidence.count_disk_losses(message.origin, end=message.submitted_at))
             latest = latest_by_stream.get(stream, message)
             evidence.require("P3-order", latest.send_index <= message.send_index, "%s received %s after %s", recipient, message.id, latest.id)
             latest_by_stream[stream] = message if latest.send_index <= message.send_index else latest
+
+
+def list_earlier_messages(evidence: Evidence, message: Message, recipient: str) -> list[Message]:
+    return [other for other in evidence.messages.values() if other.origin == message.origin and other.send_index < message.send_index and recipient in other.recipients]
+
+
+def has_flag_cause(evidence: Evidence, message: Message, delivery: Delivery) -> bool:
+    """A flag without its documented cause would hide a duplicate or a wrong order."""
+    recipient, time = delivery.recipient, delivery.time
+    has_lost_inbox = evidence.count_disk_losses(recipient, end=time)
+    if delivery.flag == "maybe_repeat":  # a holder that has restarted does not know the message's age
+        return has_lost_inbox and any(message.submitted_at - SECOND < outage.end <= time for outages in evidence.outages.values() for outage in outages)
+    if delivery.flag == "late":
+        return has_lost_inbox or evidence.count_disk_losses(message.origin, end=time)
+    missing = [other for other in list_earlier_messages(evidence, message, recipient) if other.listed_times.get(recipient, NEVER) >= time]
+    return delivery.flag == "early" and (has_lost_inbox or missing and time - missing[0].submitted_at >= MIN_BLOCKED_TIME)
 
 
 def is_possibly_unsaved(evidence, message):
@@ -62,8 +85,11 @@ def check_streams(evidence):
                 evidence.require("P3-no-loss", is_delivered, "%s was acknowledged by %s and never reached %s", message.id, message.drones, recipient)
             previous = previous_by_stream.get((message.origin, recipient, generation))
             previous_by_stream[message.origin, recipient, generation] = message
-            if previous and is_delivered:
+            if previous and recipient in message.listed_times:
                 evidence.require("P3-no-gap", recipient in previous.first_deliveries, "%s received %s without the earlier %s", recipient, message.id, previous.id)
+            if previous and is_delivered and recipient in previous.listed_times and not evidence.is_down_at_end(recipient):
+                is_complete = recipient in message.listed_times or evidence.count_disk_losses(recipient) or evidence.count_disk_losses(message.origin)
+                evidence.require("P3-complete-list", is_complete, "the list of %s has %s, and its successor %s stayed beside it", recipient, previous.id, message.id)
             if previous and is_acknowledged and evidence.has_audit and not evidence.audit_lost_until:
                 limit = message.acknowledged_at + evidence.clock_error
                 is_safe = previous.get_delivery_time(recipient) <= limit or get_second_sync_time(previous) <= limit

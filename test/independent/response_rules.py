@@ -4,7 +4,7 @@ import collections
 import urllib.parse
 
 from evidence import NEVER, SECOND, Evidence
-from job_rules import COMMIT_LIMIT
+from job_rules import COMMIT_LIMIT, get_time_limit
 
 FINAL_JOB_STATES = ("succeeded", "failed", "refused", "unknown")
 MESSAGE_STATE_RANKS = {"queued": 0, "stored": 1, "delivered": 2}
@@ -21,11 +21,14 @@ def check_responses(evidence: Evidence, entries: Entries, responses: Entries) ->
     job_counts = collections.Counter(request["handheld"] for request in entries["job_request"])
     for request in entries["job_request"]:
         for response in found[request["key"]]:
-            check_headers(evidence, response)
+            check_headers(evidence, response, found[request["key"]])
+            check_copies(evidence, response, found[request["key"]])
+            check_overdue(evidence, response)
             check_job_response(evidence, request, response, found[request["key"]], job_counts[request["handheld"]] <= RETAINED_PREVIEW_COUNT)
     for request in entries["message_request"]:
         for response in found[request["key"]]:
-            check_headers(evidence, response)
+            check_headers(evidence, response, found[request["key"]])
+            check_copies(evidence, response, found[request["key"]])
             check_message_response(evidence, request, response, found[request["key"]])
     check_stored_prefixes(evidence, entries["message_request"], found)
     for listing in entries["listing"]:
@@ -45,14 +48,43 @@ def check_responses(evidence: Evidence, entries: Entries, responses: Entries) ->
         evidence.require("api-rejection", actual == entry["expected"], "%s of %s got %s, expected %s", entry["path"], entry["handheld"], actual, entry["expected"])
 
 
-def check_headers(evidence: Evidence, response: dict) -> None:
-    """Checks the status and Location of a POST, and that `wait` ends early only in the awaited state."""
+def list_earlier_responses(evidence: Evidence, response: dict, responses: list[dict]) -> list[dict]:
+    """Returns those about the same item that the same process had given before the request of response."""
+    return [
+        earlier for earlier in responses
+        if earlier is not response and earlier["time_us"] <= response["started_us"] and earlier["body"]["id"] == response["body"]["id"]
+        and not evidence.was_down(response["handheld"], earlier["started_us"] - SECOND, response["time_us"])
+    ]
+
+
+def check_copies(evidence: Evidence, response: dict, responses: list[dict]) -> None:
+    body = response["body"]
+    least = max((earlier["body"]["copies"] for earlier in list_earlier_responses(evidence, response, responses)), default=0)
+    is_expected = body["copies"] in ((2, 3) if body.get("drones") else (0,)) and body["copies"] >= least
+    evidence.require("api-copies", is_expected, "%s has %d copies and the drones %s, after %d copies", body["id"], body["copies"], body.get("drones"), least)
+
+
+def check_overdue(evidence: Evidence, response: dict) -> None:
+    """Requires `overdue` on exactly the open jobs that may not be late, once their deadline has passed."""
+    body = response["body"]
+    job = evidence.jobs[body["id"]]
+    may_be_overdue = body["state"] not in FINAL_JOB_STATES and not job.allow_late
+    if body.get("overdue"):
+        evidence.require("P4-overdue", may_be_overdue and response["time_us"] >= job.opened_at + job.deadline, "%s is overdue while it is %s", job.id, body["state"])
+    elif may_be_overdue:
+        limit = get_time_limit(evidence, job, job.deadline + COMMIT_LIMIT)
+        evidence.require("P4-overdue", response["started_us"] <= job.opened_at + limit, "%s is open and not overdue after %d us", job.id, response["started_us"] - job.opened_at)
+
+
+def check_headers(evidence: Evidence, response: dict, responses: list[dict]) -> None:
+    """Checks the status and Location of a POST, and that `wait` ends early only in the awaited state, or when a job becomes overdue."""
     body, url = response["body"], urllib.parse.urlsplit(response["path"])
     query, is_final_job = dict(urllib.parse.parse_qsl(url.query)), body["state"] in FINAL_JOB_STATES
     if url.path in ("jobs", "messages"):
         is_expected = response["status"] == (200 if is_final_job else 202) and (response["location"] or "").endswith(f"/{url.path}/{body['id']}")
         evidence.require("api-status", is_expected, "the POST of the %s %s has status %d and Location %s", body["state"], body["id"], response["status"], response["location"])
-    if "wait" in query and not is_final_job and body["state"] not in ("delivered", query.get("until")):
+    has_become_overdue = body.get("overdue") and not any(earlier["body"].get("overdue") for earlier in list_earlier_responses(evidence, response, responses))
+    if "wait" in query and not is_final_job and not has_become_overdue and body["state"] not in ("delivered", query.get("until")):
         elapsed, wait = response["time_us"] - response["started_us"], 1000 * int(query["wait"].removesuffix("ms"))
         evidence.require("api-wait", elapsed >= wait, "%s returned the state %s after %d us", response["path"], body["state"], elapsed)
 

@@ -16,7 +16,7 @@ from transcript import FAULT_LINE_DELAY, SURVIVOR_REPORT_TYPE, TRANSCRIPT_DIRECT
 MILLISECOND = SECOND // 1000
 JOB_COUNT = 200
 JOB_FIELDS = {"name": "job", "size_bytes": 1000, "allow_late": False}
-JOB_BODY = {**JOB_FIELDS, "deadline_ms": 3000, "late": False}
+JOB_BODY = {**JOB_FIELDS, "deadline_ms": 3000, "late": False, "copies": 0}
 
 
 def write_lines(path, values):
@@ -103,6 +103,19 @@ class BenchRecord(Record):
         for drone in ("d0", "d1"):
             self.edit_line("released", "j0", drone, time_us=finished_at)
 
+    def finish_after_silence(self, status: str, finished_at: int) -> None:
+        """Kills d2 for good and restarts h0, and ends the pending job j0."""
+        self.add_line(event="fault", kind="kill", time_us=0, drones=["d2"])
+        self.finish_after_restart("refused", SECOND, finished_at)
+        self.edit_line("job_finished", "j0", status=status)
+
+    def deliver_early(self, early_at: int) -> None:
+        """Delays m1 until 40 s, shows m2 at early_at, and then again in the list."""
+        self.move_line("message_delivered", "m2", time_us=early_at, flag="early")
+        self.move_line("message_delivered", "m1", time_us=40 * SECOND)
+        self.repeat_line("message_delivered", "m2", time_us=41 * SECOND, flag=None, was_early=True)
+        self.lines = [line for line in self.lines if line["event"] != "released" or line["item"] not in ("m1", "m2")]
+
     def reject_message(self, message: str, has_copies: bool) -> None:
         """Replaces the acknowledgement and the delivery of message with its rejection."""
         self.edit_line("message_acknowledged", message, event="message_rejected")
@@ -128,7 +141,7 @@ class TranscriptRecord(Record):
 
     def __init__(self):
         super().__init__()
-        job = {**JOB_BODY, "id": "j-1", "drones": ["d0", "d1"], "submitted_at": format_time(0)}
+        job = {**JOB_BODY, "id": "j-1", "drones": ["d0", "d1"], "copies": 2, "submitted_at": format_time(0)}
         scan = {"detections": [{"x_min": 1, "y_min": 2, "x_max": 5, "y_max": 8}]}
         self.add_line(entry="job_request", handheld="h0", time_us=0, key="job", boxes=[[1, 2, 5, 8]], report=True, fields=dict(JOB_FIELDS))
         self.add_response("job_response", "job", "first", 1, {**job, "state": "accepted"})
@@ -141,7 +154,7 @@ class TranscriptRecord(Record):
         for number in (1, 2):
             key, message_id = f"key{number}", f"m-h0-a-{number}"
             self.add_line(entry="message_request", handheld="h0", time_us=number, key=key, recipients=["h1"], digest=key)
-            self.add_response("message_response", key, "messages", number, {"id": message_id, "state": "queued", "recipient_count": 1, "undelivered": ["h1"]}, status=202)
+            self.add_response("message_response", key, "messages", number, {"id": message_id, "state": "queued", "copies": 0, "recipient_count": 1, "undelivered": ["h1"]}, status=202)
             self.page.append({"cursor": number, "id": message_id, "from": {"id": "h0"}, "key": key, "digest": key})
             self.add_line(entry="stream_delivery", handheld="h1", time_us=10 + number, name=key, body=dict(self.page[-1]))
         self.add_line(entry="inbox_page", handheld="h1", time_us=20, started_us=20, body={"deliveries": self.page})
@@ -161,6 +174,7 @@ class TranscriptRecord(Record):
         self.lines[-1].update(location=f"/v1/handhelds/h0/{path}/{body.get('id')}", retry_after="1")
 
     def read_message(self, key: str, time: int, query: str = "", **fields: object) -> None:
+        fields.setdefault("copies", len(fields.get("drones", ())))
         self.add_response("message_response", key, f"messages/id?{query}", time, {**self.find_line("message_response", key)["body"], **fields})
 
     def edit_job(self, **fields: object) -> None:
@@ -189,6 +203,12 @@ class TranscriptRecord(Record):
         job = {**JOB_BODY, "id": "j-2", "submitted_at": format_time(created_at), "state": "refused", "reason": "no_coverage", "retry_after_ms": 1000}
         self.add_response("job_response", "retried", "jobs", refused_at, job)
         self.edit_line("job_response", "retried", handheld="h2", started_us=11 * SECOND)
+
+    def show_recovery(self, time: int, **fields: object) -> None:
+        """Shows the job of refuse_repeated_post as open at time, before its refusal."""
+        body = {**self.find_line("job_response", "retried")["body"], "state": "pending", "recovering": True, **fields}
+        self.repeat_line("job_response", "retried", path="jobs/j-2", started_us=time, time_us=time, body=body)
+        self.move_line("job_response", "retried")
 
     def edit_body(self, *values, **fields):
         self.find_line(*values)["body"].update(fields)
@@ -249,6 +269,18 @@ BENCH_VIOLATIONS = [
     ("P4-deadline", lambda r: r.finish_after_restart("failed", SECOND, 3501 * MILLISECOND + 1)),
     ("P2-one-outcome", lambda r: (r.restart_handheld("h0", 300 * SECOND, "stale"), r.repeat_line("job_finished", "j0", status="unknown", time_us=301 * SECOND))),
     ("P1-known-outcome", lambda r: r.fail_jobs(1, "unknown", "outcome_unknown")),
+    ("P1-known-outcome", lambda r: r.finish_after_silence("unknown", 59 * SECOND)),
+    ("P1-known-outcome", lambda r: (r.finish_after_silence("unknown", 61 * SECOND), r.remove_line("fault", "kill"))),
+    ("P1-known-outcome", lambda r: (r.finish_after_silence("unknown", 61 * SECOND), r.repeat_line("job_accepted", "j1", job="j0"))),
+    ("P4-refusal-time", lambda r: r.finish_after_silence("refused", 65 * SECOND)),
+    ("P3-flag", lambda r: r.deliver_early(29 * SECOND)),
+    ("P3-flag", lambda r: r.edit_line("message_delivered", "m2", flag="early", time_us=40 * SECOND)),
+    ("P3-flag", lambda r: r.move_line("message_delivered", "m1", flag="late")),
+    ("P3-flag", lambda r: r.edit_line("message_delivered", "m2", was_early=True)),
+    ("P3-flag", lambda r: (r.restart_handheld("h1", SECOND // 2, "empty"), r.edit_line("message_delivered", "m2", flag="maybe_repeat"))),
+    ("P3-no-duplicate", lambda r: (r.deliver_early(32 * SECOND), r.repeat_line("message_delivered", "m2", 41 * SECOND))),
+    ("P3-complete-list", lambda r: (r.deliver_early(32 * SECOND), r.remove_line("message_delivered", "m2", 41 * SECOND))),
+    ("P3-order", lambda r: (r.deliver_early(32 * SECOND), r.move_line("message_delivered", "m1", time_us=42 * SECOND))),
     ("P4-admission", lambda r: r.fail_jobs(2, "failed", "deadline_exceeded")),
     ("P5-latency", lambda r: r.fail_jobs(3, "refused", "overloaded")),
     ("P5-latency", lambda r: (r.fail_jobs(3, "refused", "upload_timeout"), r.add_line(event="fault", kind="isolate", time_us=0, for_us=3 * SECOND, drones=["d0"]))),
@@ -269,6 +301,10 @@ PERMITTED_BENCH_EDITS = [
     lambda r: setattr(r, "report", create_report(400)),
     lambda r: r.fail_jobs(2, "refused", "overloaded"),
     lambda r: r.kill_custodian(10 * SECOND),
+    lambda r: r.finish_after_silence("refused", 30 * SECOND),
+    lambda r: r.finish_after_silence("unknown", 61 * SECOND),
+    lambda r: r.deliver_early(32 * SECOND),
+    lambda r: (r.restart_handheld("h1", 30 * SECOND, "stale"), r.repeat_line("message_delivered", "m0", time_us=31 * SECOND, flag="maybe_repeat")),
     lambda r: r.finish_after_restart("refused", SECOND, 3501 * MILLISECOND),
     lambda r: r.finish_after_restart("failed", SECOND, 3501 * MILLISECOND),
     lambda r: (r.restart_handheld("h1", 30 * SECOND, "stale"), r.repeat_line("message_delivered", "m0", time_us=31 * SECOND)),
@@ -284,6 +320,7 @@ PERMITTED_TRANSCRIPT_EDITS = [
     lambda r: (r.finish_job_at(3100 * MILLISECOND), r.edit_job(late=True)),
     lambda r: r.refuse_repeated_post(8 * SECOND, 13_500 * MILLISECOND, requested_at=7 * SECOND),
     lambda r: r.refuse_repeated_post(9 * SECOND, 13_500 * MILLISECOND),
+    lambda r: (r.refuse_repeated_post(9 * SECOND, 30 * SECOND), r.show_recovery(13 * SECOND, overdue=True), r.edit_body("job_response", "retried", "jobs", late=True)),
 ]
 
 TRANSCRIPT_VIOLATIONS = [
@@ -294,6 +331,13 @@ TRANSCRIPT_VIOLATIONS = [
     ("api-durable", lambda r: r.edit_line("repeated", status=404, body={})),
     ("api-answer", lambda r: r.repeat_line("job_request", key="unanswered")),
     ("api-answer", lambda r: r.repeat_line("message_request", key="unanswered")),
+    ("api-beside-list", lambda r: r.edit_line("stream_delivery", "key1", is_beside=True)),
+    ("api-beside-list", lambda r: r.page[0].update(flag="late")),
+    ("api-copies", lambda r: r.edit_body("first", copies=3)),
+    ("api-copies", lambda r: r.edit_job(copies=0)),
+    ("P4-overdue", lambda r: r.edit_body("first", overdue=True)),
+    ("P4-overdue", lambda r: (r.refuse_repeated_post(9 * SECOND, 30 * SECOND), r.show_recovery(14 * SECOND))),
+    ("P4-refusal-time", lambda r: (r.refuse_repeated_post(9 * SECOND, 30 * SECOND), r.show_recovery(14 * SECOND, overdue=True))),
     ("api-idempotent", lambda r: r.edit_body("repeated", id="j-2")),
     ("api-key-conflict", lambda r: r.edit_line("conflict", status=200)),
     ("api-state-order", lambda r: r.edit_body("repeated", state="accepted")),

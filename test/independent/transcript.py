@@ -100,6 +100,7 @@ def add_jobs(evidence, request, responses_by_id, unix_origin):
             **first["body"], "event": "job_submitted", "handheld": handheld, "job": job_id, "is_durable": True,
             "time_us": get_submission_time(evidence, handheld, first), "opened_us": get_opening_time(request, first, unix_origin),
         })
+        evidence.jobs[job_id].recovery_times = [response["time_us"] for response in responses if response["body"].get("recovering")]
         for index, response in enumerate(responses):
             body, common = response["body"], {"handheld": handheld, "job": job_id, "time_us": response["time_us"]}
             earlier = [other for other in responses[:index] if other["time_us"] <= response["started_us"]]
@@ -133,6 +134,10 @@ def is_unanswered_send(evidence, request, responses):
     return evidence.count_disk_losses(request["handheld"], request["time_us"], answered_at) or not responses and evidence.is_down_at_end(request["handheld"])
 
 
+def is_beside_list(delivery: dict) -> bool:
+    return bool(delivery.get("flag") or delivery.get("repeat"))
+
+
 def add_deliveries(evidence, handheld, events, requests, responses):
     """Checks one inbox stream and returns its entries by cursor. A gap event makes the stream repeat entries."""
     by_cursor, last_cursor, gap_count = {}, 0, 0
@@ -145,11 +150,12 @@ def add_deliveries(evidence, handheld, events, requests, responses):
         is_same = by_cursor.setdefault(body["cursor"], event)["body"] == body
         evidence.require("api-stream", is_same and body["cursor"] > last_cursor, "%s streamed the cursor %d after %d, or changed its entry", handheld, body["cursor"], last_cursor)
         last_cursor = body["cursor"]
+        evidence.require("api-beside-list", event.get("is_beside", False) == is_beside_list(body), "%s streamed %s as the wrong kind of event", handheld, body["id"])
         if by_cursor[last_cursor] is not event or "key" not in body:
             continue
         request = requests.get(body["key"])
         if body["id"] in evidence.messages or not request or not is_unanswered_send(evidence, request, responses[body["key"]]):
-            evidence.add_event({"event": "message_delivered", "handheld": handheld, "time_us": event["time_us"], "message": body["id"], "sender": body["from"]["id"], "digest": body["digest"]})
+            evidence.add_event({**body, "event": "message_delivered", "handheld": handheld, "time_us": event["time_us"], "message": body["id"], "sender": body["from"]["id"], "digest": body["digest"]})
     return by_cursor
 
 
@@ -171,7 +177,9 @@ def check_final_inboxes(evidence, pages, streamed):
     """Compares each paged inbox with its stream, and checks order and duplicates of the scenario's load too."""
     paged = collections.defaultdict(list)
     for page in pages:
-        paged[page["handheld"]] += page["body"]["deliveries"]
+        deliveries, repeats = page["body"]["deliveries"], page["body"].get("repeats", [])
+        evidence.require("api-beside-list", all(map(is_beside_list, repeats)) and not any(map(is_beside_list, deliveries)), "a page of %s has an entry in the wrong list", page["handheld"])
+        paged[page["handheld"]] += deliveries + repeats
     for handheld, deliveries in paged.items():
         lost_at = max((outage.end for outage in evidence.outages.get(handheld, ()) if outage.disk != "same"), default=-NEVER)
         by_cursor, cursors = streamed.get(handheld, {}), {delivery["cursor"] for delivery in deliveries}
@@ -183,6 +191,8 @@ def check_final_inboxes(evidence, pages, streamed):
             event = by_cursor.get(delivery["cursor"])
             if event or lost_at == -NEVER:
                 evidence.require("api-inbox", event and event["body"] == delivery, "the stream of %s skipped or changed %s", handheld, delivery["id"])
+            if is_beside_list(delivery):
+                continue
             incarnation, _, sequence = delivery["id"].rpartition("-")
             evidence.require("api-inbox-order", int(sequence) > last_sequences.get(incarnation, 0), "%s is repeated or out of order in the inbox of %s", delivery["id"], handheld)
             last_sequences[incarnation] = int(sequence)
@@ -193,10 +203,14 @@ def is_report_due(request: dict, job: dict) -> bool:
     return request["report"] and request["fields"].get("kind") != "hotspot" and job.get("state") == "succeeded"
 
 
+def is_new_report(delivery: dict) -> bool:
+    return delivery.get("content_type") == SURVIVOR_REPORT_TYPE and not delivery.get("was_early")
+
+
 def check_survivor_reports(evidence, requests, responses, streamed):
     counts = collections.Counter(
         event["body"]["data"]["job_id"] for handheld, by_cursor in streamed.items() for event in by_cursor.values()
-        if event["body"].get("content_type") == SURVIVOR_REPORT_TYPE and event["body"]["from"]["id"] == handheld
+        if is_new_report(event["body"]) and event["body"]["from"]["id"] == handheld
     )
     for request in requests:
         if responses[request["key"]] and not evidence.count_disk_losses(request["handheld"]) and not evidence.is_down_at_end(request["handheld"]):
@@ -211,7 +225,7 @@ def check_survivor_audiences(evidence: Evidence, entries: dict[str, list[dict]],
     intact = [handheld for handheld in contacts if not evidence.count_disk_losses(handheld) and not evidence.is_down_at_end(handheld)]
     detection_counts = collections.defaultdict(list)
     for handheld, by_cursor in streamed.items():
-        for body in (event["body"] for event in by_cursor.values() if event["body"].get("content_type") == SURVIVOR_REPORT_TYPE):
+        for body in (event["body"] for event in by_cursor.values() if is_new_report(event["body"])):
             detection_counts[body["data"]["job_id"], handheld].append(body["data"]["detection_count"])
     for request in entries["job_request"]:
         if request["handheld"] in intact and responses[request["key"]]:
