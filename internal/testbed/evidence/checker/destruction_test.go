@@ -31,9 +31,16 @@ func TestLostMessageIsExcusedOnlyIfAllItsCopiesWereDestroyedYoung(t *testing.T) 
 			r.restartDrone(holder, 9*history.Second, history.DiskEmpty)
 			r.crashHandheld(sender, 9*history.Second, history.DiskEmpty)
 		}, true},
-		"a holder keeps its disk":   {young, young, young, func(r *run) { r.restartDrone(holder, 9*history.Second, history.DiskSame) }, false},
-		"the sender keeps its disk": {young, young, young, func(r *run) { r.crashHandheld(sender, 9*history.Second, history.DiskSame) }, false},
-		"a third holder survives":   {young, young, young, addThirdCopy, false},
+		"a holder keeps its disk":     {young, young, young, func(r *run) { r.restartDrone(holder, 9*history.Second, history.DiskSame) }, false},
+		"the sender keeps its disk":   {young, young, young, func(r *run) { r.crashHandheld(sender, 9*history.Second, history.DiskSame) }, false},
+		"a holder has a stale disk":   {young, young, young, func(r *run) { r.restartDrone(holder, 9*history.Second, history.DiskStale) }, false},
+		"the sender has a stale disk": {young, young, young, func(r *run) { r.crashHandheld(sender, 9*history.Second, history.DiskStale) }, false},
+		"a stale disk is emptied later": {young, young, young, func(r *run) {
+			r.restartDrone(holder, 9*history.Second, history.DiskStale)
+			killDrone(r, holder, 10*history.Second)
+			r.restartDrone(holder, 11*history.Second, history.DiskEmpty)
+		}, false},
+		"a third holder survives": {young, young, young, addThirdCopy, false},
 		"a surplus copy was deleted": {young, young, young, func(r *run) {
 			addThirdCopy(r)
 			r.addRecord(otherDrone, 4*history.Second, audit.Event{Kind: audit.Released, Item: "m2"})
