@@ -274,12 +274,14 @@ func TestSlowCopiesAreNotPlannedToOverlap(t *testing.T) {
 }
 
 func TestLongDeadlinesDoNotLowerTheGoodputOfAnOverload(t *testing.T) {
-	const handheldCount = 40
+	// minSuccessCount is nine tenths of the 38 jobs that the shared channel should carry with the standard deadline.
+	// It keeps the comparison strict while far fewer of those succeed.
+	const handheldCount, minSuccessCount = 40, 34
 	for interval, overrides := range map[time.Duration][]string{100 * time.Millisecond: sharedChannel, 40 * time.Millisecond: {"radio.handheld.rate_mbit=8"}} {
 		countSuccesses := func(deadline time.Duration) int {
 			return newReferenceFixture(t, handheldCount, overrides...).offerJobs(handheldCount, jobClass{standardJobBytes, job.Request{Deadline: deadline}}, 200, interval)
 		}
-		require.Greater(t, countSuccesses(time.Minute), countSuccesses(standardDeadline)*9/10, "%v", overrides)
+		require.Greater(t, countSuccesses(time.Minute), max(minSuccessCount, countSuccesses(standardDeadline)*9/10), "%v", overrides)
 	}
 }
 
