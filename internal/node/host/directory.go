@@ -84,8 +84,13 @@ func createDirectory(path string) error {
 	return errors.Join(parent.Sync(), parent.Close())
 }
 
-// directory implements files.System. Sync and Close are those of the directory's own handle.
+// directory implements files.System. Sync is that of the directory's own handle.
 type directory struct{ *os.File }
+
+// Close releases the lock explicitly, because a child process shares it between its fork and its exec.
+func (d directory) Close() error {
+	return errors.Join(unix.Flock(int(d.Fd()), unix.LOCK_UN), d.File.Close())
+}
 
 func (d directory) List() ([]string, error) {
 	entries, err := os.ReadDir(d.Name())
