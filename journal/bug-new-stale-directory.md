@@ -66,3 +66,13 @@ On real processes with 90 records, an urgent text that was sent at the heal took
 | `storm` | 5,407, then 5,870 | 0.09%, then 0.08% |
 
 **What remains.** An outdated absence lasts for its round trip to a drone with a newer record, at one beacon per hop. If both announcements are lost on the only path, the record waits for the rotation.
+
+## One repeat was too few
+
+The test above failed after an unrelated change had shifted its random numbers. It had passed by the luck of its seed. These are its failures on seeds 1 to 60:
+
+| Beacons that repeat a change | 1 | 2 | 3 (chosen) | 6 |
+|---|---|---|---|---|
+| Seeds with an outdated record after 5 s | 23 | 8 | 4 | 3 |
+
+The repeats use only a beacon's spare room. The remaining seeds were not diagnosed; they delay a message, and lose none.

@@ -19,6 +19,8 @@ const (
 	maxRoundTripAge = 3
 	// maxLocationAge caps an age on the wire, in locationTimeUnit: about 19 days.
 	maxLocationAge = 1 << 24
+	// changeRepeatCount further beacons repeat a change, so that it crosses a weak link that is the only path.
+	changeRepeatCount = 3
 	// maxHandheldCount bounds the directory.
 	maxHandheldCount = 1 << 18
 )
@@ -99,14 +101,14 @@ type record struct {
 }
 
 // directory is a drone's record of every handheld's last known anchor and position. Each drone announces a
-// change of anchor in two beacons, and repeats all records in a slow rotation, which repairs losses.
+// change of anchor in several beacons, and repeats all records in a slow rotation, which repairs losses.
 type directory struct {
 	routes  *routeTable
-	records []record // indexed by NodeID.Index
-	count   int      // of known records
-	changes []int    // indexes of the records to announce, each at most once
-	repeats []int    // indexes of the changes in the latest beacon
-	cursor  int      // of the rotation
+	records []record                 // indexed by NodeID.Index
+	count   int                      // of known records
+	changes []int                    // indexes of the records to announce, each at most once
+	repeats [changeRepeatCount][]int // indexes of the changes in the latest beacons, newest first
+	cursor  int                      // of the rotation
 	replay  replay
 }
 
@@ -188,17 +190,18 @@ func (d *directory) hasBacklog() bool {
 	return len(d.changes) >= minChangeCount
 }
 
-// appendRecords appends the queued changes, the next rotationCount records and the changes of the previous beacon,
+// appendRecords appends the queued changes, the next rotationCount records and the changes of the previous beacons,
 // which may have been lost, until buffer has limit bytes.
 func (d *directory) appendRecords(buffer wire.Buffer, limit, rotationCount int, now time.Duration) wire.Buffer {
 	repeats := d.repeats
-	d.repeats = nil
+	d.repeats[0] = nil
+	copy(d.repeats[1:], repeats[:])
 	for ; len(d.changes) > 0 && len(buffer) < limit; d.changes = d.changes[1:] {
 		known := &d.records[d.changes[0]]
 		announced := known.location
 		known.isQueued, announced.hasPosition = false, known.hasPosition && !d.hasBacklog()
 		buffer = appendLocation(buffer.Size(d.changes[0]), announced, now)
-		d.repeats = append(d.repeats, d.changes[0])
+		d.repeats[0] = append(d.repeats[0], d.changes[0])
 	}
 	for remaining := min(rotationCount, d.count); remaining > 0 && len(buffer) < limit; {
 		d.cursor = (d.cursor + 1) % len(d.records)
@@ -206,8 +209,10 @@ func (d *directory) appendRecords(buffer wire.Buffer, limit, rotationCount int, 
 			buffer, remaining = appendLocation(buffer.Size(d.cursor), known.location, now), remaining-1
 		}
 	}
-	for ; len(repeats) > 0 && d.hasSlowRotation() && len(buffer) < limit; repeats = repeats[1:] {
-		buffer = appendLocation(buffer.Size(repeats[0]), d.records[repeats[0]].location, now)
+	for _, indexes := range repeats {
+		for ; len(indexes) > 0 && d.hasSlowRotation() && len(buffer) < limit; indexes = indexes[1:] {
+			buffer = appendLocation(buffer.Size(indexes[0]), d.records[indexes[0]].location, now)
+		}
 	}
 	return buffer
 }
