@@ -48,18 +48,9 @@ type Mayday struct {
 	// RepeatOf is the message ID of the original, if the handheld has sent this copy to one that was enrolled
 	// later or is far behind. The original may then arrive after it.
 	RepeatOf string `json:"repeat_of,omitempty"`
-	// After names the person's latest mayday or cancellation from each of the handheld's last eight earlier runs.
-	// This message follows everything that was sent in those runs.
-	After []string `json:"after,omitempty"`
 	// SenderStart is where the sender was reported at the time, so that a later report shows a movement.
-	// The sending handheld sets it, After and RepeatOf, and discards a client's values.
+	// The sending handheld sets it and RepeatOf, and discards a client's values.
 	SenderStart *Position `json:"sender_start,omitempty"`
-	// LastReportID names the sender's latest position report at the time. The sending handheld sets it with SenderStart.
-	LastReportID string `json:"last_report_id,omitempty"`
-	// IsTeamOnly is set by the sending handheld if the message went to teams, and to no command post other than by name.
-	IsTeamOnly bool `json:"team_only,omitempty"`
-	// IsForPosts is set by the sending handheld if the message went to the command posts as a group, and to others by name.
-	IsForPosts bool `json:"for_posts,omitempty"`
 }
 
 // PositionSourcePairedHandheld marks the mayday of a phone without a fix, which carries its handheld's position.
@@ -93,10 +84,6 @@ type Marker struct {
 	Patients []map[string]string `json:"patients,omitempty"`
 	// Version exceeds that of every edit that the sending handheld had. That handheld sets it, and discards a client's value.
 	Version int64 `json:"version,omitempty"`
-	// IsTeamOnly is set by the sending handheld if the message went to teams, and to no command post other than by name.
-	IsTeamOnly bool `json:"team_only,omitempty"`
-	// IsForPosts is set by the sending handheld if the message went to the command posts as a group, and to others by name.
-	IsForPosts bool `json:"for_posts,omitempty"`
 }
 
 // NewContent returns the content that carries payload.

@@ -48,10 +48,6 @@ type SurvivorReport struct {
 	People []Person `json:"people,omitempty"`
 	// RepeatOf is the message ID of the original, if this is a resent copy. Only the sending handheld sets it.
 	RepeatOf string `json:"repeat_of,omitempty"`
-	// IsTeamOnly is set by the sending handheld if the message went to teams, and to no command post other than by name.
-	IsTeamOnly bool `json:"team_only,omitempty"`
-	// IsForPosts is set by the sending handheld if the message went to the command posts as a group, and to others by name.
-	IsForPosts bool `json:"for_posts,omitempty"`
 }
 
 // GetProbability returns Probability, or Confidence for a report that has none.

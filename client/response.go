@@ -50,31 +50,20 @@ type Response struct {
 	// IsUpdate marks a response that is no action: it only tells the assignee that the fields below have changed.
 	IsUpdate bool `json:"update,omitempty"`
 	// ActionID is the message ID of the response whose assignment an update concerns. A response that has it
-	// and is no update is a copy of that one, and counts under that ID. It may name the assignee's replacement.
+	// and is no update is a copy of that one, and counts under that ID.
 	ActionID string `json:"action_id,omitempty"`
-	// IsSubjectOnly marks the update that accompanies a copy. It changes only the Subject of a known assignment.
-	IsSubjectOnly bool `json:"subject_only,omitempty"`
-	// IsPositionOnly marks an update that leaves the Subject of a known assignment as it is.
-	IsPositionOnly bool `json:"position_only,omitempty"`
-	// TeamDigest identifies the members of an assigned team that the sending command post knew.
-	TeamDigest string `json:"team_digest,omitempty"`
-	// TeamChangeCount is set with TeamDigest. It is the number of the mission's team changes that the command post knew.
+	// TeamChangeCount is set for an assigned team. It is the number of the mission's team changes that the command post knew.
 	TeamChangeCount int `json:"team_change_count,omitempty"`
 	// IsMayday is set if the response has an assignee and MessageIDs names maydays.
 	IsMayday bool `json:"mayday,omitempty"`
-	// FirstAssignedID is the first mayday for which the assignment holds, if another action has overruled it for the earlier ones.
-	FirstAssignedID string `json:"first_assigned_id,omitempty"`
 	// The remaining fields describe the incident to an assignee that did not receive it.
 	Subject        string    `json:"subject,omitempty"`
 	Position       *Position `json:"position,omitempty"`
 	PositionSource string    `json:"position_source,omitempty"`
 	SenderPosition *Position `json:"sender_position,omitempty"` // set if the sender is no longer at Position
 	EndState       string    `json:"end_state,omitempty"`       // "cancelled" or "withdrawn" once the sender has ended the incident
-	// TrackedAt is the time, by the command post's clock, of the sender's position report that last changed the positions.
+	// TrackedAt is the time, by the sender's clock, of the fix that last changed the positions.
 	TrackedAt time.Time `json:"tracked_at,omitzero"`
-	// TrackedReportIDs names the latest position report of each run of the sender that the positions reflect, oldest first.
-	// It orders the positions of two command posts whatever their clocks.
-	TrackedReportIDs []string `json:"tracked_report_ids,omitempty"`
 }
 
 // Compare orders two responses by Sequence. Of two that command posts sent without knowing of each other,

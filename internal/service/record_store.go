@@ -47,23 +47,7 @@ func (s *RecordStore) VisitRecords(ctx context.Context, prefix string, visit fun
 	return err
 }
 
-// GetUnusedBytes returns the space that is left in the handheld's store, also while its disk fails or stalls.
-func (s *RecordStore) GetUnusedBytes(ctx context.Context) (int64, error) {
-	return readOnLoop(ctx, s.handheld, func() (int64, error) { return s.member.Store.GetUnusedBytes(), nil })
-}
-
 // WriteRecords applies operations atomically, and returns once they are on disk.
 func (s *RecordStore) WriteRecords(ctx context.Context, operations []store.Operation) error {
 	return s.handheld.runUntilDone(ctx, func(done func(error)) { s.member.Store.Write(done, operations...) })
-}
-
-// PostRecords is WriteRecords for records whose loss is tolerable. It does not wait, and only logs a failure.
-func (s *RecordStore) PostRecords(operations []store.Operation) {
-	s.service.config.Loop.Post(func() {
-		s.member.Store.Write(func(err error) {
-			if err != nil {
-				s.service.config.Logger.Warn("records were not stored", "first_key", operations[0].Key, "error", err)
-			}
-		}, operations...)
-	})
 }

@@ -568,7 +568,7 @@ paths:
     post:
       operationId: requestCatchUp
       tags: [console]
-      summary: Ask every handheld for the open incidents, and for the end of those that this post has
+      summary: Compare the mission log with every handheld now, instead of in their rounds
       parameters: [{name: Idempotency-Key, in: header, schema: {type: string}}]
       responses:
         "202": {description: The request is in the outbox. Incidents appear as the answers arrive.}
@@ -1076,12 +1076,8 @@ components:
         text: {type: string}
         position: {$ref: "#/components/schemas/Position"}
         position_source: {type: string, description: "`paired_handheld` if a phone without a fix gives its handheld's position."}
-        team_only: {type: boolean, description: "The message went to teams, and to no command post other than by name. The handheld discards a client's value."}
-        for_posts: {type: boolean, description: "The message went to the command posts as a group, and to others by name. The handheld discards a client's value."}
         repeat_of: {type: string, description: "The ID of the original message, in a copy for a handheld that was enrolled later or is far behind. The original may arrive after it."}
-        after: {type: array, items: {type: string}, description: "The person's latest mayday or cancellation from each of the handheld's last eight earlier runs. The handheld sets after, repeat_of and sender_start, and discards a client's values."}
         sender_start: {$ref: "#/components/schemas/Position"}
-        last_report_id: {type: string, description: "The sender's latest position report at the time of the mayday. The handheld discards a client's value."}
     SurvivorReport:
       type: object
       description: The data of application/vnd.swarmnet.survivor+json.
@@ -1089,8 +1085,6 @@ components:
       properties:
         job_id: {type: string}
         withdrawn: {type: boolean, description: Cancels the earlier report of job_id. A phone can cancel only its own.}
-        team_only: {type: boolean, description: "The message went to teams, and to no command post other than by name. The handheld discards a client's value."}
-        for_posts: {type: boolean, description: "The message went to the command posts as a group, and to others by name. The handheld discards a client's value."}
         repeat_of: {type: string, description: "The ID of the original message, in a resent copy. The handheld discards a client's value."}
         kind: {type: string}
         image_name: {type: string}
@@ -1135,8 +1129,6 @@ components:
         icon: {type: string}
         fields: {type: object, additionalProperties: {type: string}, description: The lines of a CASEVAC request.}
         patients: {type: array, items: {type: object, additionalProperties: {type: string}}, description: The injury reports of a CASEVAC request.}
-        team_only: {type: boolean, description: "The message went to teams, and to no command post other than by name. The handheld discards a client's value."}
-        for_posts: {type: boolean, description: "The message went to the command posts as a group, and to others by name. The handheld discards a client's value."}
         version: {type: integer, format: int64, description: "Of the edits of one uid, the highest holds. The sending handheld sets it, and discards a client's value."}
     ConsolePoint:
       type: object

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 )
 
 // replaceAssigneeAtOutdatedPost assigns the incident of payload to h3, and returns the replacement of h3. The post
@@ -154,5 +155,17 @@ func TestAssigneeKeepsAMaydayWhoseFirstMessageAnotherPostClosed(t *testing.T) {
 		m.respond(post, id, client.ResponseClosed, "")
 		m.deliverAll()
 		m.requireNothingOpen(m.listNodes()...)
+	})
+}
+
+func TestKnownIssueActionAtAnOutdatedPostGivesAPrivateTextToAFormerMember(t *testing.T) {
+	knownissue.Expect(t, "a post that lacks the bulletin of a move gives the private text to the former member of the assigned team")
+	runMission(t, func(m *mission) {
+		m.moveRescuer(2, "south")
+		outdatedRoster := m.nodes[0].GetRoster()
+		m.moveRescuer(2, "east")
+		m.nodes[0].laterRoster.Store(outdatedRoster)
+		m.assignNewIncident(client.Mayday{Text: "gas leak"}, client.AddressCommandPost, "team:south")
+		m.requireTextNotSent(m.nodes[2], "gas leak")
 	})
 }
