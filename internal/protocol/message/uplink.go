@@ -3,6 +3,7 @@ package message
 import (
 	"container/list"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
@@ -204,10 +205,10 @@ func (s *sender) submitMessage(m *outgoing) bool {
 	return true
 }
 
-// startSubmitTimer starts the timeout of a message in flight, unless it waits for a predecessor's.
+// startSubmitTimer starts the timeout of a message in flight, unless it waits for a predecessor's. A held one has none.
 func (s *sender) startSubmitTimer(m *outgoing) {
 	m.timedFrom = s.Clock.Now()
-	if len(m.listPredecessors()) == 0 {
+	if !slices.ContainsFunc(m.listPredecessors(), func(earlier *outgoing) bool { return earlier.submissionState != submissionHeld }) {
 		s.timers.ScheduleAfter(&m.submitTimer, s.getPath().timeout/2)
 	}
 }
@@ -221,7 +222,9 @@ func (s *sender) handleAcknowledgement(m *outgoing, drone, partner mesh.NodeID) 
 	s.setSubmissionState(m, submissionHeld)
 	m.custodian, m.heldBy = drone, [2]mesh.NodeID{drone, partner}
 	s.resumeBackups(m)
-	s.advanceSubmission(m)
+	if s.advanceSubmission(m); m.state == Queued {
+		s.advanceSuccessors(m)
+	}
 }
 
 func (s *sender) handleSubmitTimer(m *outgoing) {
