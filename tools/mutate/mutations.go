@@ -34,6 +34,7 @@ var mutations = []mutation{
 	{"have-keeps-own-round", custodyTests, []edit{{"protocol/custody/deletion.go", "c.round = round{}\n\treturn true", "return true"}}},
 	{"have-of-any-round", custodyTests, []edit{{"protocol/custody/deletion.go", "have.nonce != c.round.nonce || ", ""}}},
 	{"have-counted-twice", custodyTests, []edit{{"protocol/custody/deletion.go", " || slices.Contains(c.round.haves, origin) {", " {"}}},
+	{"revision-keeps-round", custodyTests, []edit{{"protocol/custody/storage.go", "c.pieces.streamedCount, c.round = 0, round{}", "c.pieces.streamedCount = 0"}}},
 	{"have-before-sync", custodyTests, []edit{{"protocol/custody/deletion.go", "!c.isSynced() || ", ""}}},
 	{"two-haves-for-three-copies", custodyTests, []edit{{"protocol/custody/deletion.go", "return minHaveCount + 1", "return minHaveCount"}}},
 	{"third-copy-nearby", custodyTests, []edit{{"protocol/custody/distant.go", "case distance.metres >= distantMetres:", "case distance.metres >= 0:"}}},

@@ -35,6 +35,8 @@ type Outbox interface {
 	// HandleState takes a drone's pending recipients of the published entry id, and reports whether they show a new
 	// receipt. If drones is not zero, both have synced the entry.
 	HandleState(id ID, pending Recipients, drones [2]mesh.NodeID) (isChanged bool)
+	// HandleThirdCopy announces that a distant drone has synced the entry id too.
+	HandleThirdCopy(id ID)
 	// ChooseDrone returns the best linked drone. After failures it avoids previous.
 	ChooseDrone(previous mesh.NodeID, failureCount int) mesh.NodeID
 }
@@ -93,6 +95,9 @@ func (e *Endpoint) HandleDatagram(origin mesh.Peer, payload []byte) {
 			}
 		case r.kind == kindState:
 			e.handleState(drone, r)
+		case r.kind == kindThirdCopy:
+			e.config.Outbox.HandleThirdCopy(r.ID)
+			e.sendRecord(drone, mesh.ClassMessage, r, receiptDelay)
 		default:
 			return false
 		}

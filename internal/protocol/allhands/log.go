@@ -37,6 +37,8 @@ type Config struct {
 	Store       store.Store
 	// CapacityBytes bounds the entries, in memory and on disk. Zero selects DefaultCapacityBytes.
 	CapacityBytes int
+	// FindDistantDrone is custody.Manager.FindDistantDrone. If it is nil, no sender learns of a third copy.
+	FindDistantDrone func(partner mesh.NodeID) mesh.NodeID
 }
 
 // Log is a drone's replica. All its methods run on the event loop.
@@ -48,6 +50,8 @@ type Log struct {
 	clients ordered.Map[mesh.NodeID, *client]
 	collector
 	repair
+	findDistantDrone func(partner mesh.NodeID) mesh.NodeID
+	thirdCopyQueries ordered.Map[ID, *thirdCopyQuery]
 
 	anchored          []mesh.Peer // reused by updateClients
 	revocationCount   int
@@ -59,7 +63,7 @@ type Log struct {
 // NewLog recovers the entries from config.Store and registers with config.Network.
 func NewLog(config Config) *Log {
 	environment := config.Environment
-	l := &Log{network: config.Network, batcher: batcher{environment: environment, network: config.Network}, revocationCount: -1}
+	l := &Log{network: config.Network, batcher: batcher{environment: environment, network: config.Network}, revocationCount: -1, findDistantDrone: config.FindDistantDrone}
 	l.table = table{
 		environment: environment, timers: mesh.NewTimers(environment), store: config.Store, keyring: config.Keyring, onSynced: l.sendConfirmations,
 		capacityBytes: cmp.Or(config.CapacityBytes, DefaultCapacityBytes), items: setsync.NewMemorySet(), senderBytes: map[mesh.NodeID]int{},
@@ -90,6 +94,7 @@ func (l *Log) runMaintenance() {
 		l.updateClients()
 	}
 	l.endDueCollections()
+	l.sendThirdCopyQueries()
 	l.admitTransients()
 	l.saveOutdated()
 	l.checkFaults()
@@ -139,6 +144,8 @@ func (l *Log) handleDatagram(peer mesh.Peer, payload []byte) {
 			l.handleRequest(origin, r.ID)
 		case r.kind == kindReceipt && origin.IsHandheld():
 			l.handleReceipt(origin, r.ID)
+		case r.kind == kindThirdCopy:
+			l.handleThirdCopy(origin, r)
 		case !origin.IsDrone():
 			return false
 		case r.kind == kindCovered:
@@ -234,6 +241,7 @@ func (l *Log) sendConfirmations(e *entry) {
 		}
 		if waiting.IsHandheld() {
 			l.acknowledgedCount++
+			l.startThirdCopyQuery(e)
 		}
 		l.sendRecord(waiting, selectClass(&e.Entry), &record{kind: kindState, flags: flagDurable | flagConfirmation, Entry: e.Entry, partner: e.partner, pending: e.pending})
 		return true

@@ -10,15 +10,16 @@ import (
 type recordKind byte
 
 const (
-	kindEntry    recordKind = iota + 1 // sender or drone to a drone: an entry and its pending recipients
-	kindState                          // drone to a drone or the sender: the pending recipients
-	kindQuery                          // sender to a drone: asks for kindState
-	kindRequest                        // to a drone: asks for kindEntry or kindDelivery
-	kindOffer                          // drone to a recipient: asks for kindReceipt or kindRequest
-	kindDelivery                       // drone to a recipient: the data of an entry
-	kindReceipt                        // recipient to a drone: the entry is synced in its inbox
-	kindCovered                        // drone to a drone: the drones that get the following records too
-	kindSync                           // drone to a drone: a packet of setsync
+	kindEntry     recordKind = iota + 1 // sender or drone to a drone: an entry and its pending recipients
+	kindState                           // drone to a drone or the sender: the pending recipients
+	kindQuery                           // sender to a drone: asks for kindState
+	kindRequest                         // to a drone: asks for kindEntry or kindDelivery
+	kindOffer                           // drone to a recipient: asks for kindReceipt or kindRequest
+	kindDelivery                        // drone to a recipient: the data of an entry
+	kindReceipt                         // recipient to a drone: the entry is synced in its inbox
+	kindCovered                         // drone to a drone: the drones that get the following records too
+	kindSync                            // drone to a drone: a packet of setsync
+	kindThirdCopy                       // to a distant drone: asks whether it has synced the entry; with flagConfirmation the answer, which the sender returns
 )
 
 type recordFlags byte
@@ -103,7 +104,7 @@ func readRecord(reader *wire.Reader) (r record) {
 		r.Entry, r.age, r.pending = readEntry(reader, r.ID), readAge(reader), readRecipients(reader)
 	case kindState:
 		r.partner, r.pending = reader.Node(), readRecipients(reader)
-	case kindQuery, kindRequest, kindOffer, kindReceipt:
+	case kindQuery, kindRequest, kindOffer, kindReceipt, kindThirdCopy:
 	default:
 		reader.Fail()
 	}

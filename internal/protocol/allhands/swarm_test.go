@@ -137,6 +137,8 @@ func (n *testHandheld) BuildEntry(id ID) (Entry, Age, Recipients) {
 	return n.sent[id].Entry, Age{}, n.sent[id].pending
 }
 
+func (*testHandheld) HandleThirdCopy(ID) {}
+
 func (n *testHandheld) HandleState(id ID, pending Recipients, drones [2]mesh.NodeID) bool {
 	sent := n.sent[id]
 	if drones[0] != 0 {

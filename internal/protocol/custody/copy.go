@@ -100,8 +100,6 @@ type Copy struct {
 	isWaiting       bool // the item needs a distant holder
 	mayHaveOtherSet bool // a holder fell silent or restarted, and may have repaired the item on its own
 
-	wasDestinationAbsent bool
-
 	rejected   []mesh.NodeID // drones that failed as holders since the last confirmation
 	wasRefused bool          // a drone has refused it since the last confirmation
 	refusedAt  time.Duration // of the first such refusal
@@ -208,6 +206,13 @@ type ThirdCopyOwner interface {
 	Owner
 	// HandleThirdCopy announces on the primary that Copy.GetHolderCount has risen to 3.
 	HandleThirdCopy(*Copy)
+}
+
+// GroupOwner is an Owner whose items may have several destinations.
+type GroupOwner interface {
+	Owner
+	// HasAbsentDestination reports whether a destination that lacks c is unreachable.
+	HasAbsentDestination(c *Copy) bool
 }
 
 // ExecutionOwner is an Owner that works on its copies.

@@ -135,21 +135,39 @@ func (t *copyTable) chooseDistantHolder(c *Copy) (chosen mesh.NodeID, mustWait b
 	if h := c.findHolder(current); h != nil && h.isFar && !t.survey.distances.Has(current) {
 		return 0, true // its first pong is due
 	}
+	chosen, isFarEnough, mustWait := t.selectDistantDrone(func(id mesh.NodeID) bool {
+		return !c.assignment.hasDrone(id) && t.canHold(c, id) && !t.areOffersSuspended(c, id)
+	})
+	if current != 0 && !isFarEnough {
+		return 0, mustWait
+	}
+	return chosen, mustWait
+}
+
+// selectDistantDrone returns the first eligible drone that is far enough. Otherwise it returns 0 while a survey
+// awaits answers, and then the farthest.
+func (t *copyTable) selectDistantDrone(isEligible func(mesh.NodeID) bool) (chosen mesh.NodeID, isFarEnough, mustWait bool) {
 	farthestMetres := -1.0
 	for id, distance := range t.survey.distances.All() {
 		switch {
-		case distance.metres <= farthestMetres || c.assignment.hasDrone(id) || !t.canHold(c, id) || t.areOffersSuspended(c, id):
-		case !t.config.Topology.IsReachable(id):
+		case distance.metres <= farthestMetres || !isEligible(id) || !t.config.Topology.IsReachable(id):
 		case distance.metres >= distantMetres:
-			return id, false
+			return id, true, false
 		default:
 			chosen, farthestMetres = id, distance.metres
 		}
 	}
-	if mustWait = t.advanceSurvey(); mustWait || current != 0 {
-		return 0, mustWait
+	if t.advanceSurvey() {
+		return 0, false, true
 	}
-	return chosen, false
+	return chosen, false, false
+}
+
+// FindDistantDrone returns the drone that would be the distant holder beside this one and partner. It returns 0 if
+// there is none, or while it is being sought, so the caller asks again.
+func (t *copyTable) FindDistantDrone(partner mesh.NodeID) mesh.NodeID {
+	chosen, _, _ := t.selectDistantDrone(func(id mesh.NodeID) bool { return id != partner })
+	return chosen
 }
 
 func (t *copyTable) needsDistantHolder(c *Copy) bool {

@@ -226,3 +226,17 @@ func TestWaitingItemsShareTheirControlTraffic(t *testing.T) {
 	t.Logf("%d relayed datagrams in %v", relayedCount, verifyMaxInterval)
 	require.Less(t, relayedCount, itemCount/5)
 }
+
+func TestCongestionThatReleasesNothingCausesFewThirdCopies(t *testing.T) {
+	const itemCount = 300
+	s := newLineSwarm(t, 1, Tuning{})
+	s.Connect(s.AddNode(mesh.HandheldID(0)).Environment.Self.ID, mesh.DroneID(1))
+	for index := range itemCount {
+		_, err := s.drones[0].Add(s.newItem(fmt.Sprint(index), 0))
+		require.NoError(t, err)
+		s.Run(50 * time.Millisecond)
+	}
+	require.Less(t, s.drones[0].thirdCopyCalls, itemCount/10)
+	s.Run(maxWaitTime + time.Second)
+	require.Equal(t, itemCount, s.drones[0].thirdCopyCalls)
+}

@@ -1,6 +1,10 @@
 package custody
 
-import "time"
+import (
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+)
 
 // An item waits if its destination is absent, or if it is overdue against the times in which this drone's items of its
 // protocol are released. A fixed age would multiply the traffic of a busy channel, where ordinary delivery takes seconds.
@@ -20,25 +24,38 @@ func (r *releaseTime) getOverdueAge() time.Duration {
 	return min(max(r.mean+4*r.deviation, minWaitTime), maxWaitTime)
 }
 
-// recordRelease takes a sample from c, unless an absence or a repair explains its age.
-func (t *copyTable) recordRelease(c *Copy) {
+func (r *releaseTime) addSample(age time.Duration) {
 	const gainDivisor = 32
-	if r := &t.releaseTimes[c.Protocol]; !c.wasDestinationAbsent && !c.mayHaveOtherSet && !c.isDormant {
-		difference := min(t.getNow()-c.createdAt, 2*r.getOverdueAge()) - r.mean
-		r.mean += difference / gainDivisor
-		r.deviation += (difference.Abs() - r.deviation) / gainDivisor
+	difference := min(age, 2*r.getOverdueAge()) - r.mean
+	r.mean += difference / gainDivisor
+	r.deviation += (difference.Abs() - r.deviation) / gainDivisor
+}
+
+// recordRelease takes a sample from c, unless it has waited or a repair explains its age.
+func (t *copyTable) recordRelease(c *Copy) {
+	if !c.isWaiting && !c.mayHaveOtherSet {
+		t.releaseTimes[c.Protocol].addSample(t.getNow() - c.createdAt)
 	}
 }
 
-// updateWaiting sets isWaiting if the confirmed copy c waits.
+// updateWaiting sets isWaiting if the confirmed copy c waits. An overdue item counts as a long sample at once,
+// because a congested swarm releases nothing.
 func (t *copyTable) updateWaiting(c *Copy, now time.Duration) {
 	age := now - c.createdAt - time.Duration(len(c.Body))*time.Second/waitBytesPerSecond
-	if c.isWaiting && c.wasDestinationAbsent || age < minWaitTime/2 {
-		return
+	switch times := &t.releaseTimes[c.Protocol]; {
+	case c.isWaiting || age < minWaitTime/2 || !c.IsPrimary() || t.config.Tuning.DisableDistantHolder:
+	case t.hasAbsentDestination(c):
+		c.isWaiting = true
+	case age > times.getOverdueAge():
+		c.isWaiting = true
+		times.addSample(mesh.Never)
 	}
-	isAbsent := c.Destination != 0 && !t.config.Topology.IsReachable(c.Destination)
-	c.wasDestinationAbsent = c.wasDestinationAbsent || isAbsent
-	if c.IsPrimary() && !t.config.Tuning.DisableDistantHolder {
-		c.isWaiting = c.isWaiting || isAbsent || age > t.releaseTimes[c.Protocol].getOverdueAge()
+}
+
+func (t *copyTable) hasAbsentDestination(c *Copy) bool {
+	if c.Destination != 0 {
+		return !t.config.Topology.IsReachable(c.Destination)
 	}
+	owner, isGroupOwner := t.owners[c.Protocol].(GroupOwner)
+	return isGroupOwner && owner.HasAbsentDestination(c)
 }

@@ -1,10 +1,12 @@
 package message
 
 import (
+	"slices"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/timer"
+	"github.com/vuhara/swarmnet/internal/protocol/allhands"
 	"github.com/vuhara/swarmnet/internal/protocol/custody"
 )
 
@@ -15,6 +17,12 @@ const maxThirdCopyInterval = time.Minute
 type thirdCopyNotice struct {
 	timer     timer.Timer
 	sentCount int
+}
+
+// HasAbsentDestination implements custody.GroupOwner.
+func (c *Custodian) HasAbsentDestination(stored *custody.Copy) bool {
+	h := c.findHeld(stored)
+	return h != nil && slices.ContainsFunc(h.tasks, func(t *heldTask) bool { return !c.dispatcher.isReachable(t.recipient) })
 }
 
 // HandleThirdCopy implements custody.ThirdCopyOwner.
@@ -47,7 +55,12 @@ func (s *sender) handleThirdCopy(drone mesh.NodeID, id ID) {
 		return
 	}
 	s.sendDatagram(drone, false, appendID(s.beginDatagram(kindThirdCopy), id))
-	if m := s.findOpen(id); m != nil && !m.hasThirdCopy {
+	s.HandleThirdCopy(allhands.ID(id))
+}
+
+// HandleThirdCopy implements allhands.Outbox.
+func (s *sender) HandleThirdCopy(id allhands.ID) {
+	if m := s.findOpen(ID(id)); m != nil && !m.hasThirdCopy {
 		s.outbox.beginChange(m)
 		m.hasThirdCopy = true
 		s.outbox.saveProgress(m)

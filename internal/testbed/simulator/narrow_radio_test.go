@@ -170,7 +170,11 @@ func TestRepairLeavesANarrowLinkForAFastOneInTime(t *testing.T) {
 // measureRepairWithRoundTrip returns the time of a repair of 600 texts over three links of 100 kbit/s,
 // and a link of 20 Mbit/s to fastNeighbor with the given roundTrip.
 func measureRepairWithRoundTrip(t *testing.T, seed int, roundTrip time.Duration) time.Duration {
-	const neighborCount, textCount = 4, 600
+	return measureRepairBesideNarrowLinks(t, seed, roundTrip, 600)
+}
+
+func measureRepairBesideNarrowLinks(t *testing.T, seed int, roundTrip time.Duration, textCount int) time.Duration {
+	const neighborCount = 4
 	queues := map[[2]mesh.NodeID]*linkQueue{}
 	for index := range neighborCount {
 		neighbor, queue := mesh.DroneID(2+index), linkQueue{bitsPerSecond: 100_000}
@@ -198,5 +202,13 @@ func TestRepairLeavesNarrowLinksForAFastOneWithDelay(t *testing.T) {
 	t.Parallel()
 	for seed := 1; seed <= 5; seed++ {
 		assert.Less(t, measureRepairWithRoundTrip(t, seed, 100*time.Millisecond), RepairLimit, "seed %d", seed)
+	}
+}
+
+func TestLargeBacklogKeepsAFastLinkBusyBesideNarrowLinks(t *testing.T) {
+	t.Parallel()
+	for seed := 1; seed <= 4; seed++ {
+		roundTrip := []time.Duration{2 * time.Millisecond, 20 * time.Millisecond}[seed%2]
+		assert.Less(t, measureRepairBesideNarrowLinks(t, seed, roundTrip, 2000), RepairLimit, "seed %d", seed)
 	}
 }

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -36,7 +37,7 @@ func TestMessageOutlivesItsSenderAndAllDronesAroundIt(t *testing.T) {
 		f.Run(100 * time.Millisecond)
 		f.Kill(sender)
 		for _, current := range f.drones {
-			if f.GetPosition(current.id).Distance(ladder.getPosition(2, 0.5)) <= 2000 {
+			if f.GetPosition(current.id).Distance(ladder.getPosition(2, 0.5)) <= regionRadiusM {
 				f.Kill(current.id)
 			}
 		}
@@ -49,18 +50,24 @@ func TestMessageOutlivesItsSenderAndAllDronesAroundIt(t *testing.T) {
 }
 
 func TestMaydayGetsItsThirdCopyAtOnce(t *testing.T) {
-	f := newFixture(t, 8, "")
-	f.isOffline[recipient] = true // the directory shows that only after 3 s
-	request := message.Request{Recipients: []mesh.NodeID{recipient}, Content: message.Content{Urgent: true}}
-	request.BuildRepeatBody = func(message.ID) []byte { return nil }
-	f.waitForThreeCopies(300*time.Millisecond, f.SendMessage(sender, request))
-	f.finish()
+	for _, request := range []message.Request{{Recipients: []mesh.NodeID{recipient}}, {Content: message.Content{Channel: message.AllHands}}} {
+		f := newFixture(t, 8, "")
+		f.isOffline[recipient] = true // the directory shows that only after 3 s
+		request.Urgent, request.BuildRepeatBody = true, func(message.ID) []byte { return nil }
+		sent := f.SendMessage(sender, request)
+		f.waitForThreeCopies(400*time.Millisecond, sent)
+		require.True(t, slices.ContainsFunc(sent.Copies, func(stored history.Copy) bool {
+			return f.GetPosition(stored.Drone).Distance(f.GetPosition(sender)) > 2*regionRadiusM
+		}))
+		f.finish()
+	}
 }
 
 func TestSenderThatWasAbsentLearnsOfTheThirdCopy(t *testing.T) {
 	f := newFixture(t, 3, "")
 	f.isOffline[recipient] = true
-	sent := f.storeMessages(3)
+	toAll := f.SendMessage(sender, message.Request{Content: message.Content{Channel: message.AllHands}})
+	sent := append(f.storeMessages(3), toAll)
 	f.isOffline[sender] = true
 	f.Run(time.Minute)
 	f.isOffline[sender] = false
@@ -83,4 +90,16 @@ func TestLongJobShowsThreeCopiesAndOutlivesBothOfItsDrones(t *testing.T) {
 	f.Restart(scenario.DiskEmpty, holder, standby)
 	f.finish()
 	f.requireOutcome(record, job.Succeeded)
+}
+
+// They must not look like congestion, which postpones the third copies.
+func TestManyTeamMessagesWithAnAbsentMemberGetThirdCopiesSoon(t *testing.T) {
+	f := newFixture(t, 3, "")
+	f.isOffline[recipient] = true
+	f.Run(5 * time.Second)
+	for index := range 100 {
+		request := message.Request{Recipients: []mesh.NodeID{sender, recipient}, Content: message.Content{Body: []byte{byte(index)}}}
+		f.waitForThreeCopies(1500*time.Millisecond, f.SendMessage(sender, request))
+	}
+	f.finish()
 }

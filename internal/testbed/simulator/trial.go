@@ -46,7 +46,8 @@ type trial struct {
 
 	dataLossDrone       mesh.NodeID
 	faultsEndAt         time.Duration
-	isDataLossDroneDown bool // dataLossDrone stays down until the episode ends
+	isDataLossDroneDown bool                 // dataLossDrone stays down until the episode ends
+	isDamaged           map[mesh.NodeID]bool // the drones that may have lost data
 
 	restorations []restoration
 	unreadUntil  map[mesh.NodeID]time.Duration // of stalled readers
@@ -88,6 +89,9 @@ func (t *trial) drawDuration(minimum, maximum time.Duration) time.Duration {
 func (t *trial) drawScenario(seed uint64) string {
 	random := t.random
 	t.ladder = Ladder{ColumnCount: drawChoice(random, 2, 2, 3, 3, 4), SpacingM: 600 + random.IntN(451), ComputeFactor: drawChoice(random, 0.01, 0.03, 0.3)}
+	if seed%regionTrialPeriod == 0 {
+		t.ladder.ColumnCount, t.ladder.SpacingM = regionColumnCount, regionSpacingM
+	}
 	for range 2 + random.IntN(3) {
 		t.ladder.HandheldCells = append(t.ladder.HandheldCells, random.IntN(t.ladder.ColumnCount-1))
 	}
@@ -119,7 +123,8 @@ func (t *trial) createSwarm(seed uint64) error {
 	if err != nil {
 		return err
 	}
-	config := Config{Scenario: parsed, WrapNavigator: t.wrapNavigator, Store: store.Config{SegmentBytes: trialSegmentBytes, BlockBytes: trialBlockBytes}}
+	// The filters share the state of the trial, so one worker ticks even a long ladder.
+	config := Config{Scenario: parsed, WorkerCount: 1, WrapNavigator: t.wrapNavigator, Store: store.Config{SegmentBytes: trialSegmentBytes, BlockBytes: trialBlockBytes}}
 	if t.log != nil {
 		_, _ = io.WriteString(t.log, text) // The log is only for reading; the result does not depend on it.
 		config.ObserveEvent = func(event history.Event) { t.logRecord(event) }
@@ -163,6 +168,9 @@ func (t *trial) runEpisodes() []string {
 	t.network.offlineUntil = nil
 	clear(t.unreadUntil)
 	if violations := t.CheckCompletion(); len(violations) > 0 {
+		return violations
+	}
+	if violations := t.runMassLoss(); len(violations) > 0 {
 		return violations
 	}
 	violations := t.probeService()

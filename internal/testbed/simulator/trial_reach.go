@@ -23,10 +23,11 @@ type reachSample struct {
 // trackReach samples the paths from each handheld for the rest of the trial, so that the checker can tell whether a
 // rolled-back handheld could have found a tombstone.
 func (t *trial) trackReach() {
-	samples, isDamaged := map[mesh.NodeID][]reachSample{}, map[mesh.NodeID]bool{}
+	samples := map[mesh.NodeID][]reachSample{}
+	t.isDamaged = map[mesh.NodeID]bool{}
 	var addSamples func()
 	addSamples = func() {
-		isDamaged[t.dataLossDrone] = true
+		t.isDamaged[t.dataLossDrone] = true
 		for _, current := range t.handhelds {
 			samples[current.id] = append(samples[current.id], reachSample{history.ToMicros(t.Now()), t.listReachableDrones(current)})
 		}
@@ -34,7 +35,7 @@ func (t *trial) trackReach() {
 	}
 	addSamples()
 	t.wasInReach = func(handheld, drone mesh.NodeID, restartedAt history.Micros) bool {
-		return !isDamaged[drone] && !slices.ContainsFunc(samples[handheld], func(sample reachSample) bool {
+		return !t.isDamaged[drone] && !slices.ContainsFunc(samples[handheld], func(sample reachSample) bool {
 			age := (sample.time - restartedAt).Duration()
 			return age >= linkSetupTime && age <= recoveryTime && !slices.Contains(sample.drones, drone)
 		})
