@@ -8,6 +8,8 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [The baseline](baseline.md)
 - [The commit point, leases and fencing](commit-point-and-fencing.md)
 - [Custody: each copy looks after itself](custody.md)
+- [Holder sets: a distant third copy, and one deletion rule](holder-sets.md)
+- [Repair lanes](repair-lanes.md)
 - [Proof of life, and fewer heuristics in custody](proof-of-life.md)
 - [Placement and admission](placement.md)
 - [Admission that tells the truth](job-admission.md)
