@@ -22,6 +22,10 @@ const (
 	Fenced   Kind = "fenced"   // this drone learned that a higher token replaced its own
 	// Tombstoned means that the outcome which released this drone's copy of a job is now on its disk.
 	Tombstoned Kind = "tombstoned"
+	// Repeated means that this drone has scanned some of a job again, after its outcome, to verify the result.
+	Repeated Kind = "repeated"
+	// Excluded means that this drone has proved faulty and takes no more jobs. It has no Item.
+	Excluded Kind = "excluded"
 )
 
 // Event is one audit record. The log adds the drone and the time.
@@ -38,7 +42,7 @@ type Event struct {
 	HasReceipt bool `json:"has_receipt,omitempty"`
 	// Part is empty unless a Stopped event is about one part of a split job, such as "1/2".
 	Part string `json:"part,omitempty"`
-	// Work is what a paced execution did. Only a Stopped event has it.
+	// Work is what a paced execution did. Only Stopped and Repeated events have it.
 	Work *Work `json:"work,omitempty"`
 }
 

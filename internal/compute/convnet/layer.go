@@ -9,7 +9,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"math"
+	"math/rand/v2"
 )
 
 // MaxActivation is the largest value of an input or output channel.
@@ -49,6 +51,27 @@ func NewLayer(shape Shape, weights []int8, biases []int32, scales []float32) (*L
 		}
 	}
 	return layer, nil
+}
+
+// UpdateChecksum adds the layer's parameters, as the kernels read them, to a CRC-32.
+func (l *Layer) UpdateChecksum(checksum uint32) uint32 {
+	for _, block := range l.blocks {
+		checksum = crc32.Update(checksum, crc32.IEEETable, block)
+	}
+	return checksum
+}
+
+// FlipBits returns a copy of l in which count random bits of the weights are inverted.
+func (l *Layer) FlipBits(count int, random *rand.Rand) *Layer {
+	flipped := &Layer{Shape: l.Shape}
+	for _, block := range l.blocks {
+		flipped.blocks = append(flipped.blocks, bytes.Clone(block))
+	}
+	for range count {
+		weights := flipped.blocks[random.IntN(len(l.blocks))][weightsOffset:]
+		weights[random.IntN(len(weights))] ^= 1 << random.IntN(8)
+	}
+	return flipped
 }
 
 // DecodeLayers reads a file of export_weights in training/layers.py. The file must be trusted.

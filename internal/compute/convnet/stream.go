@@ -4,6 +4,9 @@ import "encoding/binary"
 
 // Stream runs a Graph row by row. It keeps each row only until its last reader is done with it.
 type Stream struct {
+	// CorruptRow, if not nil, may change each computed row. Only the testbed sets it.
+	CorruptRow func(row []byte)
+
 	graph   *Graph
 	visit   func(output *Map, y int, row []byte)
 	buffers []lineBuffer
@@ -58,6 +61,9 @@ func (s *Stream) AddRow(row []byte) {
 		for y, end := s.rowCounts[m.index], m.countComputableRows(s.rowCounts); y < end; y++ {
 			output := s.appendRow(m)
 			m.compute(s, y, output)
+			if s.CorruptRow != nil {
+				s.CorruptRow(output)
+			}
 			if len(s.buffers[m.index].readers) == 0 {
 				s.visit(m, y, output)
 			}

@@ -3,20 +3,21 @@ package executor
 import (
 	"context"
 
-	"github.com/vuhara/swarmnet/internal/protocol/job"
+	"github.com/vuhara/swarmnet/internal/base/wire"
+	"github.com/vuhara/swarmnet/internal/compute/person"
+	"github.com/vuhara/swarmnet/internal/compute/workmodel"
 )
 
-// withBlankPixels returns d with the effect of workmodel.Defect.IsBlank.
-func (d Detector) withBlankPixels() Detector {
-	newScanner := d.newScanner
-	d.newScanner = func(info frameInfo, part job.Part, minConfidence float64) (frameScanner, error) {
-		scanner, err := newScanner(info, part, minConfidence)
-		return blankScanner{scanner}, err
-	}
-	return d
+// appendDefect appends the fields that the scan process needs.
+func appendDefect(buffer wire.Buffer, defect workmodel.Defect) wire.Buffer {
+	return buffer.Bool(defect.IsBlank).Uint(defect.BitFlips.Seed).Size(defect.BitFlips.WeightCount).Size(defect.BitFlips.ActivationInterval)
 }
 
-// blankScanner replaces each pixel by zero.
+func readDefect(reader *wire.Reader) workmodel.Defect {
+	return workmodel.Defect{IsBlank: reader.Bool(), BitFlips: person.BitFlips{Seed: reader.Uint(), WeightCount: reader.Size(), ActivationInterval: reader.Size()}}
+}
+
+// blankScanner replaces each pixel by zero, which is the effect of workmodel.Defect.IsBlank.
 type blankScanner struct{ frameScanner }
 
 func (s blankScanner) AddRows(ctx context.Context, pixels []uint16) error {

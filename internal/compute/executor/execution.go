@@ -49,7 +49,7 @@ func (r *Runner) Start(task job.Task, done func(output []byte, err error)) job.E
 	if r.config.DrawDefect != nil {
 		e.defect = r.config.DrawDefect()
 	}
-	e.scan = sandbox.Execution{Request: encodeRequest(task.Kind, task.Part, e.defect.IsBlank), Input: task.Input}
+	e.scan = sandbox.Execution{Request: encodeRequest(task.Kind, task.Part, e.defect), Input: task.Input}
 	if index := slices.IndexFunc(r.config.Commands, func(command external.Config) bool { return command.Kind == task.Kind }); index >= 0 {
 		e.command = &r.config.Commands[index]
 	}
@@ -57,9 +57,9 @@ func (r *Runner) Start(task job.Task, done func(output []byte, err error)) job.E
 	e.progress = workmodel.Progress{Task: task, Estimate: r.Estimate(task.Kind, task.Work, task.Part).Total}
 	e.progress.Duration = e.progress.Estimate
 	if r.config.Mode != ModeNative {
-		e.progress.Duration = e.defect.ScaleDuration(r.config.Pace.GetDuration(task.JobID, task.Work, task.Part))
+		e.progress.Duration = e.defect.ScaleDuration(r.config.Pace.GetTaskPace(task.Kind).GetDuration(task.JobID, task.Work, task.Part))
 	}
-	if e.progress.NeedsLongDecoding() {
+	if workmodel.NeedsLongDecoding(task.Work) {
 		e.scan.TimeSlice = workmodel.MaxPieceDuration
 	}
 	r.mutex.Lock()
@@ -190,7 +190,14 @@ func (e *execution) computeUpToShare(maxShare float64) (output []byte, isDone bo
 	r.mutex.Lock()
 	availableBytes := e.availableBytes
 	r.mutex.Unlock()
-	return r.process.Step(e.ctx, &e.scan, availableBytes, maxShare)
+	output, isDone, err = r.process.Step(e.ctx, &e.scan, availableBytes, maxShare)
+	if isDone && err == nil {
+		output, err = decodeReply(output)
+	}
+	if errors.Is(err, job.ErrCorruptWeights) {
+		r.process.Close() // the next process decodes the weights again
+	}
+	return output, isDone, err
 }
 
 // prepareCalibrationFrame returns sensor noise at the commonest resolution.

@@ -36,6 +36,8 @@ type frameInfo struct {
 	Camera        *thermal.Camera       `json:"camera,omitempty"`
 	MapWidthM     float64               `json:"map_width_m,omitempty"`
 	thermal.CaptureTime
+	// PixelChecksum is that of those pixels. It is zero for a skipped frame, and in the inputs of earlier releases.
+	PixelChecksum uint32 `json:"crc,omitempty"`
 	// ExtraNormalizations are the further intensity ranges in which the frame is scanned.
 	ExtraNormalizations []person.Normalization `json:"extra_normalizations,omitempty"`
 	// Skipped is the verdict of a frame that is not scanned.
@@ -88,6 +90,9 @@ func (d Detector) visitFrames(ctx context.Context, file *thermal.File, skippedFr
 		}
 		info.Width, info.Height, info.IsRaw, info.Camera = frame.Width, frame.Height, frame.IsRaw, frame.Camera
 		info.CaptureTime, info.MapWidthM = frame.CaptureTime, frame.MapWidthM
+		if info.Skipped == "" {
+			info.PixelChecksum = updatePixelChecksum(0, frame.Pixels)
+		}
 		image.Frames = append(image.Frames, info)
 		if err := visit(frame, info); err != nil {
 			return imageInfo{}, err

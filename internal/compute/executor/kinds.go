@@ -13,6 +13,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/compute/hotspot"
 	"github.com/vuhara/swarmnet/internal/compute/person"
 	"github.com/vuhara/swarmnet/internal/compute/thermal"
+	"github.com/vuhara/swarmnet/internal/compute/workmodel"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 )
 
@@ -29,11 +30,13 @@ type Detector struct {
 	MinConfidence float64
 
 	kind string
+	// defect is zero outside the testbed.
+	defect workmodel.Defect
 	// isIncremental reports that the kind works on rows as they come, and that a part costs less than the whole.
 	isIncremental bool
 	// prepare completes info and returns the frame to scan, which may be a reduction of frame.
 	prepare    func(frame *thermal.Frame, info *frameInfo) *thermal.Frame
-	newScanner func(info frameInfo, part job.Part, minConfidence float64) (frameScanner, error)
+	newScanner func(d Detector, info frameInfo, part job.Part) (frameScanner, error)
 	// merge returns the detections of one frame from the outputs of its parts.
 	merge func(info frameInfo, parts [][]byte) ([]thermal.Detection, error)
 }
@@ -45,8 +48,8 @@ type frameScanner interface {
 }
 
 var detectors = map[string]Detector{
-	KindPerson:  {person.DefaultMinConfidence, KindPerson, true, preparePersonFrame, newPersonScanner, mergePersonParts},
-	KindHotspot: {hotspot.DefaultMinConfidence, KindHotspot, false, prepareHotspotFrame, newHotspotScanner, mergeHotspotParts},
+	KindPerson:  {person.DefaultMinConfidence, KindPerson, workmodel.Defect{}, true, preparePersonFrame, newPersonScanner, mergePersonParts},
+	KindHotspot: {hotspot.DefaultMinConfidence, KindHotspot, workmodel.Defect{}, false, prepareHotspotFrame, newHotspotScanner, mergeHotspotParts},
 }
 
 // GetBuiltInKinds returns the sorted names of the built-in job kinds.
@@ -81,11 +84,14 @@ func preparePersonFrame(frame *thermal.Frame, info *frameInfo) *thermal.Frame {
 // personScanner has one scanner for each of frameInfo.listNormalizations.
 type personScanner []*person.Scanner
 
-func newPersonScanner(info frameInfo, part job.Part, minConfidence float64) (frameScanner, error) {
-	task := person.Task{Width: info.Width, Height: info.Height, PartIndex: part.Index, PartCount: part.Count, PartShift: float64(part.Shift) / job.StripCount}
+func newPersonScanner(d Detector, info frameInfo, part job.Part) (frameScanner, error) {
+	task := person.Task{
+		Width: info.Width, Height: info.Height, PartIndex: part.Index, PartCount: part.Count, PartShift: float64(part.Shift) / job.StripCount,
+		BitFlips: d.defect.BitFlips,
+	}
 	var scanners personScanner
 	for _, task.Normalization = range info.listNormalizations() {
-		scanner, err := person.NewScanner(task, minConfidence)
+		scanner, err := person.NewScanner(task, d.MinConfidence)
 		if err != nil {
 			return nil, err
 		}
@@ -165,9 +171,9 @@ type hotspotScanner struct {
 	minConfidence float64
 }
 
-func newHotspotScanner(info frameInfo, part job.Part, minConfidence float64) (frameScanner, error) {
+func newHotspotScanner(d Detector, info frameInfo, part job.Part) (frameScanner, error) {
 	frame := thermal.Frame{Width: info.Width, Height: info.Height, IsRaw: info.IsRaw, Pixels: make([]uint16, 0, info.Width*info.Height)}
-	return &hotspotScanner{frame, part, minConfidence}, nil
+	return &hotspotScanner{frame, part, d.MinConfidence}, nil
 }
 
 func (s *hotspotScanner) AddRows(_ context.Context, pixels []uint16) error {

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/image/tiff"
 
 	"github.com/vuhara/swarmnet/internal/compute/thermal"
+	"github.com/vuhara/swarmnet/internal/compute/workmodel"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata"
 )
@@ -217,7 +218,7 @@ func FuzzExecute(f *testing.F) {
 	draw.Draw(small, image.Rect(5, 5, 9, 9), image.White, image.Point{}, draw.Src)
 	for _, file := range [][]byte{encodePicture(f, "jpeg", small), encodeFFF(convertToCounts(small))} {
 		input := prepareFile(f, KindHotspot, file, PrepareOptions{}).Input
-		partial, err := executePart(f.Context(), KindHotspot, job.Part{Count: 2}, false, input, skipWait)
+		partial, err := executePart(f.Context(), KindHotspot, job.Part{Count: 2}, workmodel.Defect{}, input, skipWait)
 		require.NoError(f, err)
 		f.Add(input)
 		f.Add(partial)

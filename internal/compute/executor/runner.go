@@ -45,8 +45,9 @@ type RunnerConfig struct {
 	Commands []external.Config
 }
 
-// Runner implements job.Runner. One goroutine runs the pieces, those of built-in kinds in a child process.
+// Runner implements job.VerifiableRunner. One goroutine runs the pieces, those of built-in kinds in a child process.
 type Runner struct {
+	Checks
 	config    RunnerConfig
 	kinds     []string
 	estimator durationEstimator // belongs to the event loop
@@ -66,7 +67,7 @@ type Runner struct {
 	timedPiece *workmodel.Piece[*execution]
 }
 
-var _ job.Runner = (*Runner)(nil)
+var _ job.VerifiableRunner = (*Runner)(nil)
 
 // NewRunner validates config and returns an idle runner. In ModeNative it first times a scan.
 func NewRunner(config RunnerConfig) (*Runner, error) {
@@ -109,7 +110,7 @@ func (r *Runner) calibrateEstimator() {
 		prepared, err := prepareCalibrationFrame(r.ctx, detectors[kind])
 		for attempt := 0; attempt < 2 && err == nil; attempt++ { // the first includes starting up
 			startTime := time.Now()
-			scan := &sandbox.Execution{Request: encodeRequest(kind, job.Part{}, false), Input: prepared.Input}
+			scan := &sandbox.Execution{Request: encodeRequest(kind, job.Part{}, workmodel.Defect{}), Input: prepared.Input}
 			_, _, err = r.process.Step(r.ctx, scan, len(prepared.Input), 1)
 			if err == nil && attempt > 0 {
 				r.estimator.recordSample(kind, prepared.Work, job.Part{}, time.Since(startTime), time.Now())
@@ -129,13 +130,21 @@ func (r *Runner) Estimate(kind string, work job.Work, part job.Part) job.Estimat
 	if r.config.Mode == ModeNative {
 		return r.estimator.estimateDuration(kind, work, part, now)
 	}
-	paced := r.config.Pace.Estimate(work, part)
+	paced := r.config.Pace.GetTaskPace(kind).Estimate(work, part)
 	if r.estimator.hasSamples(kind) {
 		if measured := r.estimator.estimateDuration(kind, work, part, now); measured.Total > paced.Total {
 			return measured
 		}
 	}
 	return paced
+}
+
+// ResumeIdleWork implements job.VerifiableRunner.
+func (r *Runner) ResumeIdleWork() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.schedule.AllowsIdleWork = true
+	r.startIfIdle()
 }
 
 // IsStalled implements job.StallReporter.

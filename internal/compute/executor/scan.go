@@ -18,8 +18,8 @@ import (
 // Every program that can run a Runner can thereby be its child process, test binaries included.
 func init() { sandbox.ServeIfChild("", serveRequest) }
 
-func encodeRequest(kind string, part job.Part, isBlank bool) []byte {
-	return appendPart(wire.Buffer(nil).Text(kind), part).Bool(isBlank)
+func encodeRequest(kind string, part job.Part, defect workmodel.Defect) []byte {
+	return appendDefect(appendPart(wire.Buffer(nil).Text(kind), part), defect)
 }
 
 func appendPart(buffer wire.Buffer, part job.Part) wire.Buffer {
@@ -32,7 +32,7 @@ func readPart(reader *wire.Reader) job.Part {
 
 func serveRequest(ctx context.Context, request, input []byte, wait sandbox.WaitFunc) ([]byte, error) {
 	reader := wire.NewReader(request)
-	return executePart(ctx, reader.Text(), readPart(reader), reader.Bool(), input, wait)
+	return encodeReply(executePart(ctx, reader.Text(), readPart(reader), readDefect(reader), input, wait))
 }
 
 func skipWait(int, float64) error { return nil }
@@ -40,12 +40,12 @@ func skipWait(int, float64) error { return nil }
 // Execute runs a built-in job kind in this process, with its default threshold, and returns the encoded
 // Result. The input is the user's file or a Prepared.Input; the output is the same.
 func Execute(ctx context.Context, kind string, input []byte) ([]byte, error) {
-	return ExecutePart(ctx, kind, job.Part{}, false, input)
+	return ExecutePart(ctx, kind, job.Part{}, workmodel.Defect{}, input)
 }
 
-// ExecutePart returns what a Runner does for part of a job. isBlank is that of workmodel.Defect.
-func ExecutePart(ctx context.Context, kind string, part job.Part, isBlank bool, input []byte) ([]byte, error) {
-	return executePart(ctx, kind, part, isBlank, input, skipWait)
+// ExecutePart returns what a Runner does for part of a job.
+func ExecutePart(ctx context.Context, kind string, part job.Part, defect workmodel.Defect, input []byte) ([]byte, error) {
+	return executePart(ctx, kind, part, defect, input, skipWait)
 }
 
 // Scan is Execute with the detector's threshold and without the encoding. It splits a large image over up to coreCount cores.
@@ -72,16 +72,16 @@ func (d Detector) Scan(ctx context.Context, input []byte, coreCount int) (result
 	return d.buildResult(parts)
 }
 
-func executePart(ctx context.Context, kind string, part job.Part, isBlank bool, input []byte, wait sandbox.WaitFunc) (output []byte, err error) {
+func executePart(ctx context.Context, kind string, part job.Part, defect workmodel.Defect, input []byte, wait sandbox.WaitFunc) (output []byte, err error) {
 	defer recoverPanic(&err)
+	if kind == job.KnownScanKind {
+		return scanKnownImage(ctx, defect, input, wait)
+	}
 	detector, err := GetDetector(kind)
 	if err != nil {
 		return nil, err
 	}
-	if isBlank {
-		detector = detector.withBlankPixels()
-	}
-	part.Count = max(part.Count, 1)
+	detector.defect, part.Count = defect, max(part.Count, 1)
 	found, err := detector.scanPart(ctx, input, part, wait)
 	if err != nil {
 		return nil, err
@@ -180,7 +180,7 @@ func (s *partScan) scanFrame(ctx context.Context, info frameInfo, readBand func(
 		s.frameOutputs = append(s.frameOutputs, nil)
 		return nil
 	}
-	scanner, err := s.newScanner(info, s.part, s.MinConfidence)
+	scanner, err := s.startScanner(info, s.part)
 	if err != nil {
 		return err
 	}

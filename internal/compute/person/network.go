@@ -3,6 +3,7 @@ package person
 import (
 	_ "embed"
 	"hash/crc32"
+	"slices"
 	"sync"
 
 	"github.com/vuhara/swarmnet/internal/compute/convnet"
@@ -37,7 +38,15 @@ const minLevelSide = 24
 type network struct {
 	trunk, head, verifier []*convnet.Layer
 	context               *convnet.Layer
-	checksum              uint32
+	// checksum is that of the two files, and memoryChecksum that of the layers when they were decoded.
+	checksum, memoryChecksum uint32
+}
+
+func (n *network) computeMemoryChecksum() (checksum uint32) {
+	for _, layer := range slices.Concat(n.trunk, n.head, n.verifier) {
+		checksum = layer.UpdateChecksum(checksum)
+	}
+	return n.context.UpdateChecksum(checksum)
 }
 
 // loadNetwork decodes the weights on first use, so that a process that never scans does not hold them.
@@ -50,10 +59,12 @@ var loadNetwork = sync.OnceValues(func() (*network, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &network{
+	loaded := &network{
 		trunk: layers[:trunkLayerCount], context: layers[trunkLayerCount], head: layers[trunkLayerCount+1:],
 		verifier: verifier, checksum: crc32.Update(crc32.ChecksumIEEE(encodedWeights), crc32.IEEETable, encodedVerifier),
-	}, nil
+	}
+	loaded.memoryChecksum = loaded.computeMemoryChecksum()
+	return loaded, nil
 })
 
 // pyramidLevel holds the maps of one level: its pixels, those of the next coarser level, and its cells.

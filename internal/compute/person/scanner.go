@@ -2,6 +2,7 @@ package person
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"image"
 	"math"
@@ -26,6 +27,8 @@ type Task struct {
 	PartIndex, PartCount int
 	// PartShift moves the edges between the parts to the right, by that share of the width. All parts need the same.
 	PartShift float64
+	// BitFlips is zero outside the testbed.
+	BitFlips BitFlips
 }
 
 func (t Task) validate() error {
@@ -51,6 +54,7 @@ func (t Task) getPartEdge(index, width int) int {
 // frame's height. It is not safe for concurrent use.
 type Scanner struct {
 	task      Task
+	network   *network
 	resampler *resampler
 	stream    *convnet.Stream
 	verifier  *verifier
@@ -78,13 +82,15 @@ func NewScanner(task Task, minConfidence float64) (*Scanner, error) {
 	if err != nil {
 		return nil, err
 	}
+	network = task.BitFlips.corruptWeights(network)
 	graph, levels := network.buildGraph(task)
 	scanner := &Scanner{
-		task: task, verifier: newVerifier(network.verifier), levels: levels, recentRows: make([][3][]proposal, len(levels)),
+		task: task, network: network, verifier: newVerifier(network.verifier), levels: levels, recentRows: make([][3][]proposal, len(levels)),
 		minKeptLogit: findMinKeptLogit(minConfidence),
 		part:         Part{header: partHeader{network.checksum, uint8(task.PartIndex), uint8(task.PartCount), minConfidence}},
 	}
 	scanner.stream = convnet.NewStream(graph, scanner.addOutputRow)
+	task.BitFlips.corruptActivations(scanner.stream)
 	input := graph.GetInput()
 	scanner.resampler = newResampler(task, input.Start, input.End, scanner.stream.AddRow)
 	return scanner, nil
@@ -109,10 +115,16 @@ func (s *Scanner) AddRows(ctx context.Context, pixels []uint16) error {
 	return nil
 }
 
-// Finish returns the result after the last row.
+// ErrCorruptWeights reports that the weights in memory have changed since the process decoded them.
+var ErrCorruptWeights = errors.New("the network's weights have changed in memory")
+
+// Finish returns the result after the last row, or ErrCorruptWeights.
 func (s *Scanner) Finish(ctx context.Context) (Part, error) {
 	if s.rowCount != s.task.Height {
 		return Part{}, fmt.Errorf("scanner received %d of %d rows", s.rowCount, s.task.Height)
+	}
+	if s.network.computeMemoryChecksum() != s.network.memoryChecksum {
+		return Part{}, ErrCorruptWeights
 	}
 	s.part.candidates = selectBestCandidates(s.part.candidates)
 	return s.part, ctx.Err()

@@ -80,6 +80,8 @@ type Pace struct {
 type Defect struct {
 	// IsBlank makes the detector see an image whose pixels are all zero.
 	IsBlank bool
+	// BitFlips damages the memory of the person network.
+	BitFlips person.BitFlips
 	// Slowdown, if above 1, multiplies the execution's duration. No estimate includes it.
 	Slowdown float64
 }
@@ -95,6 +97,14 @@ func (p Pace) Estimate(work job.Work, part job.Part) job.Estimate {
 		return EstimatePart(scaleDuration(p.FixedWork, 1/p.ComputeFactor), work, part)
 	}
 	return EstimatePart(GetNominalDuration(work.Bytes, p.ComputeFactor), work, part)
+}
+
+// GetTaskPace returns p without FixedWork for the scan of the known image, which is no job.
+func (p Pace) GetTaskPace(kind string) Pace {
+	if kind == job.KnownScanKind {
+		p.FixedWork = 0
+	}
+	return p
 }
 
 // GetDuration returns the processor time that part of the job with jobID takes.

@@ -15,6 +15,8 @@ const (
 	MaxOrdinaryPixelCount = 2 << 20
 	// MaxPieceDuration is roughly how long an execution waits for one with a higher job.Task.Rank.
 	MaxPieceDuration = 25 * time.Millisecond
+	// maxIdlePieceDuration is MaxPieceDuration for job.IdleRank, whose work must not show in a job's latency.
+	maxIdlePieceDuration = 10 * time.Millisecond
 	// maxTimerDelay is how late the caller may ask for the next piece without idling the emulated processor.
 	maxTimerDelay = 5 * time.Millisecond
 )
@@ -71,7 +73,11 @@ func (p *Progress) GetRecord(clockID int64, now time.Duration) *audit.Work {
 		ClockID: clockID, ClockUS: now.Microseconds(), Pieces: make([]audit.Piece, 0, len(p.pieces)),
 	}
 	for _, piece := range p.pieces {
-		if piece.EndedAt <= now {
+		switch last := len(record.Pieces) - 1; {
+		case piece.EndedAt > now:
+		case p.isIdleWork() && last >= 0 && record.Pieces[last].EndedAt == piece.StartedAt-now: // its pieces are short and many
+			record.Pieces[last].EndedAt, record.Pieces[last].EndRow = piece.EndedAt-now, piece.EndRow
+		default:
 			record.Pieces = append(record.Pieces, audit.Piece{ArrivedAt: piece.ArrivedAt - now, StartedAt: piece.StartedAt - now, EndedAt: piece.EndedAt - now, EndRow: piece.EndRow})
 		}
 	}
@@ -97,6 +103,8 @@ type Schedule[E interface {
 	busyUntil  time.Duration
 	// interrupted is the execution whose last piece was interrupted, if any.
 	interrupted E
+	// AllowsIdleWork lets the executions of job.IdleRank run. Adding one of another rank clears it.
+	AllowsIdleWork bool
 }
 
 // Add opens execution. It runs after those with a lower or equal job.Task.Rank.
@@ -106,6 +114,7 @@ func (s *Schedule[E]) Add(execution E) {
 		index = len(s.executions)
 	}
 	s.executions = slices.Insert(s.executions, index, execution)
+	s.AllowsIdleWork = s.AllowsIdleWork && execution.GetProgress().isIdleWork()
 }
 
 // Remove closes execution, if it is open.
@@ -116,17 +125,19 @@ func (s *Schedule[E]) Remove(execution E) {
 	}
 }
 
-// NeedsLongDecoding reports whether the execution's first piece may far exceed its share of the time and take much memory.
-func (p *Progress) NeedsLongDecoding() bool {
-	return !p.Task.Work.IsStreamed && (p.Task.Work.Columns == 0 || p.Task.Work.Columns*p.Task.Work.Rows > MaxOrdinaryPixelCount)
+func (p *Progress) isIdleWork() bool { return p.Task.Rank == job.IdleRank }
+
+// NeedsLongDecoding reports whether the first piece of such work may far exceed its share of the time and take much memory.
+func NeedsLongDecoding(work job.Work) bool {
+	return !work.IsStreamed && (work.Columns == 0 || work.Columns*work.Rows > MaxOrdinaryPixelCount)
 }
 
 // findNext lets an interrupted execution run in place of any other long decoding, so that only one holds its memory.
 func (s *Schedule[E]) findNext() (next E, isFound bool) {
 	for _, execution := range s.executions {
 		switch p := execution.GetProgress(); {
-		case p.consumedRows == p.arrivedRows:
-		case p.NeedsLongDecoding() && s.interrupted != *new(E):
+		case p.consumedRows == p.arrivedRows, p.isIdleWork() && !s.AllowsIdleWork:
+		case NeedsLongDecoding(p.Task.Work) && s.interrupted != *new(E):
 			return s.interrupted, true
 		default:
 			return execution, true
@@ -167,7 +178,11 @@ func (s *Schedule[E]) StartPiece(now time.Duration) (piece Piece[E], isFound boo
 	p := execution.GetProgress()
 	work, endRow := p.Task.Work, p.arrivedRows
 	if work.Rows > 0 {
-		bandCount := float64(MaxPieceDuration) / float64(max(p.Estimate, MaxPieceDuration)) * float64(work.Rows) / BandRows
+		pieceDuration := MaxPieceDuration
+		if p.isIdleWork() {
+			pieceDuration = maxIdlePieceDuration
+		}
+		bandCount := float64(pieceDuration) / float64(max(p.Estimate, pieceDuration)) * float64(work.Rows) / BandRows
 		endRow = min(endRow, max(p.consumedRows, LagRows)+max(int(bandCount), 1)*BandRows)
 	}
 	for p.arrivals[0].rowCount < endRow {

@@ -28,6 +28,7 @@ type computation struct {
 	crashState
 	// tailWork is the work that remained when the input was complete.
 	tailWork time.Duration
+	provenance
 }
 
 // execution is an open Execution of the Runner.
@@ -46,6 +47,7 @@ type scheduler struct {
 	crashes    crashLog
 	isDraining bool
 	doneWork   time.Duration // since the last call of collectWork
+	verifier   *verifier     // nil unless the Runner is a VerifiableRunner
 }
 
 // feedInputs passes the bytes that have arrived to the open executions.
@@ -58,7 +60,7 @@ func (s *scheduler) feedInputs() {
 
 // handleInput notes that t's input is complete.
 func (s *scheduler) handleInput(t *task, now time.Duration) {
-	t.readyAt = now
+	t.readyAt, t.hasInput = now, true
 	if t.execution != nil && &t.execution.input[0] != &t.copy.Body[0] {
 		s.stopExecution(t) // custody has replaced the partial input by a whole one
 	}
@@ -158,6 +160,9 @@ func (s *scheduler) handleOutput(t *task, output []byte, err error) {
 	closed := s.closeExecution(t, !hasCrashed && !isUnavailable)
 	if err == nil && len(output) > MaxOutputBytes {
 		err = fmt.Errorf("the result has %d bytes; the limit is %d", len(output), MaxOutputBytes)
+	}
+	if s.verifier != nil {
+		s.verifier.handleExecution(t, closed.part, output, err)
 	}
 	switch { // an early try leaves the pace of the counted ones unchanged
 	case closed.isEarly && isUnavailable && hasCrashed:

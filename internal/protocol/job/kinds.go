@@ -1,7 +1,6 @@
 package job
 
 import (
-	"hash/fnv"
 	"slices"
 	"time"
 
@@ -22,8 +21,11 @@ const (
 // kindList holds the kinds that a drone is configured with.
 type kindList map[string]kindStatus
 
-// kindStatus holds the results of offersKind and isKindFailing.
-type kindStatus struct{ isOffered, isFailing bool }
+// kindStatus holds the results of offersKind and isKindFailing, and those fields of the drone's kindState.
+type kindStatus struct {
+	isOffered, isFailing, isExcluded bool
+	buildID                          uint64
+}
 
 // kindState is what a drone knows of its own kinds and of its neighbors'.
 type kindState struct {
@@ -32,6 +34,8 @@ type kindState struct {
 	suspendedUntil map[string]time.Duration // by kind; see ErrExecutorUnavailable
 	retryTimes     map[string]time.Duration // by kind: kindSuspension after the latest such error
 	failureCounts  map[string]int           // by kind: executions that ended with that error since the last success, while the fault lasts
+	isExcluded     bool                     // this drone has proved faulty; see verifier
+	buildID        uint64                   // see VerifiableRunner; zero for another Runner
 }
 
 // moveState paces the moves of one job; see moveToDroneWithKind.
@@ -43,7 +47,7 @@ type moveState struct {
 // offersKind reports whether this drone can execute kind at present.
 func (d *taskTable) offersKind(kind string) bool {
 	_, isSuspended := d.suspendedUntil[kind]
-	return !d.isStalled && !isSuspended && slices.Contains(d.config.Runner.GetKinds(), kind)
+	return !d.isStalled && !d.isExcluded && !isSuspended && slices.Contains(d.config.Runner.GetKinds(), kind)
 }
 
 // isKindFailing reports whether the latest executions of kind have all failed in a way that may be due to this
@@ -83,21 +87,19 @@ func (d *taskTable) isTryEarly(t *task) bool {
 
 func (d *taskTable) appendKindList(buffer wire.Buffer) wire.Buffer {
 	for _, kind := range d.config.Runner.GetKinds() {
-		buffer = buffer.Text(kind).Bool(d.offersKind(kind)).Bool(d.isKindFailing(kind))
+		buffer = buffer.Text(kind).Bool(d.offersKind(kind)).Bool(d.isKindFailing(kind)).Bool(d.isExcluded).Fixed64(d.buildID)
 	}
 	return buffer
 }
 
 // addKindList remembers the output of appendKindList, and returns its digest.
 func (d *taskTable) addKindList(encoded []byte) uint64 {
-	hash := fnv.New64a()
-	_, _ = hash.Write(encoded) // a hash.Hash never fails
-	digest := hash.Sum64()
+	digest := ComputeDigest(encoded)
 	if !d.kindLists.Has(digest) {
 		list := kindList{}
 		for reader := wire.NewReader(encoded); reader.More(); {
 			kind := reader.Text()
-			list[kind] = kindStatus{reader.Bool(), reader.Bool()}
+			list[kind] = kindStatus{reader.Bool(), reader.Bool(), reader.Bool(), reader.Fixed64()}
 		}
 		d.kindLists.Set(digest, list)
 		d.kindLists.Trim(maxKindLists, nil)
@@ -116,6 +118,12 @@ func (d *taskTable) requestKindLists(now time.Duration) {
 			d.sendControlMessage(link.Peer.ID, d.scratch[:0].Byte(typeKindsQuery))
 		}
 	}
+}
+
+// getKindStatus returns what a neighbor advertises about kind.
+func (d *taskTable) getKindStatus(drone mesh.NodeID, kind string) (status kindStatus, isKnown bool) {
+	status, isKnown = d.kindLists.Get(d.getLoad(drone).kindsDigest)[kind]
+	return status, isKnown
 }
 
 // getKindRefusal returns why a drone with that load cannot be the holder of a job of kind, or "".

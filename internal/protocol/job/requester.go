@@ -48,6 +48,8 @@ type Requester struct {
 	channels    []channelMeter
 	submissions submissionMeter
 	isUploading bool // some job polls its upload
+
+	correctionHandler func(final Status, correction Correction, confirm func())
 }
 
 type phase uint8
@@ -227,6 +229,8 @@ func (r *Requester) handleDatagram(origin mesh.Peer, payload []byte) {
 	switch job := r.open.Get(id); {
 	case messageType == typeDenial:
 		r.handleDenial(origin.ID, id, reader)
+	case messageType == typeCorrection:
+		r.handleCorrection(origin.ID, id, reader)
 	case job == nil:
 		if messageType == typeReport || messageType == typePlacement {
 			r.releaseCopy(id, origin.ID)

@@ -25,18 +25,21 @@ type testDrone struct {
 // testSwarm is one handheld and some drones, all linked to each other.
 type testSwarm struct {
 	*harness.World
-	t         testing.TB
-	drones    map[mesh.NodeID]*testDrone
-	handheld  *harness.Node
-	requester *Requester
-	observed  []Status
-	tuning    Tuning
-	revoked   mesh.NodeID
-	onStart   func(*harness.Node) // is called when a drone starts an execution
+	t          testing.TB
+	drones     map[mesh.NodeID]*testDrone
+	handheld   *harness.Node
+	requester  *Requester
+	observed   []Status
+	tuning     Tuning
+	revoked    mesh.NodeID
+	onStart    func(*harness.Node) // is called when a drone starts an execution
+	merge      MergeFunc
+	wrapRunner func(*digestRunner) Runner
 }
 
 func newTestSwarm(t testing.TB, droneCount int) *testSwarm {
 	s := &testSwarm{World: harness.NewWorld(1), t: t, drones: map[mesh.NodeID]*testDrone{}, onStart: func(*harness.Node) {}}
+	s.merge, s.wrapRunner = mergeDigests, func(runner *digestRunner) Runner { return runner }
 	for index := range droneCount {
 		s.startDrone(s.AddNode(mesh.DroneID(index)))
 	}
@@ -52,7 +55,7 @@ func (s *testSwarm) startDrone(node *harness.Node) {
 	runner := &digestRunner{node: node, onStart: func() { s.onStart(node) }}
 	worker := NewWorker(WorkerConfig{
 		Environment: node.Environment, Network: node.Network, Transfers: transfers, Custody: copies,
-		Store: node.Store, Runner: runner, Merge: mergeDigests, Tuning: s.tuning,
+		Store: node.Store, Runner: s.wrapRunner(runner), Merge: s.merge, Tuning: s.tuning,
 		IsRevoked: func(id mesh.NodeID) bool { return id == s.revoked },
 	})
 	node.OnTick = func() { runner.runSlice(); copies.Tick(); worker.Tick(); transfers.Tick() }

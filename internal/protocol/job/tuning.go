@@ -39,6 +39,13 @@ type Tuning struct {
 	// DisableLeases lets a holder run without a lease. It saves the renewals but duplicates work after
 	// a split, and exists to measure that (journal/commit-point-and-fencing.md).
 	DisableLeases bool `yaml:"disable_leases"`
+	// DisableRepeats keeps a drone from repeating its partners' scans in idle time. It halves the processor time of scans,
+	// and is off because most flipped activations then go unnoticed and no result is corrected
+	// (journal/untrusted-processors.md). Turn it on only where the computer's power or heat is the limit.
+	DisableRepeats bool `yaml:"disable_repeats"`
+	// DisableKnownScans saves a short scan every 15 s, and an excluded drone is then never readmitted. It exists to
+	// measure the other checks (journal/untrusted-processors.md).
+	DisableKnownScans bool `yaml:"disable_known_scans"`
 }
 
 // PlacementNearest runs each job on the drone with the best link.

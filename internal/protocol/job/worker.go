@@ -61,6 +61,7 @@ func NewWorker(config WorkerConfig) *Worker {
 	config.Custody.Register(mesh.ProtocolJob, w)
 	w.tombstones.loadBounds()
 	w.scheduler.crashes.recoverCounts()
+	w.scheduler.verifier = newVerifier(w.scheduler)
 	return w
 }
 
@@ -79,6 +80,9 @@ func (w *Worker) Tick() {
 		w.updateTasks(now)
 	}
 	w.scheduler.feedInputs()
+	if v := w.scheduler.verifier; v != nil {
+		v.advance(now)
+	}
 	if now >= w.bidder.publishAt {
 		w.bidder.publishLoad(now, w.scheduler.collectWork())
 	}
@@ -93,6 +97,7 @@ func (w *Worker) updateTasks(now time.Duration) {
 		w.moveToDroneWithKind(t, now)
 		w.updateDeferral(t, now)
 		w.reporter.reportBlockage(t, now)
+		w.addPartners(t, t.copy.GetPartner())
 		if t.copy.GetPartner() != t.plannedPartner {
 			t.plannedPartner = 0
 		}
@@ -241,6 +246,9 @@ func (w *Worker) removeTask(t *task, receipt []byte) {
 	w.tasks.Delete(t.id)
 	if len(receipt) > 0 {
 		w.attributeFailure(t, receipt)
+		if v := w.scheduler.verifier; v != nil {
+			v.handleReceipt(t, receipt)
+		}
 		id := t.copy.ID // the callback must not keep the input in memory
 		w.tombstones.addTombstone(t.id, receipt, func(err error) {
 			if err == nil {
@@ -285,6 +293,20 @@ func (w *Worker) handleDroneMessage(origin mesh.NodeID, messageType byte, reader
 		w.leases.handleRenewal(origin, reader.Duration(), reader)
 	case typeLease:
 		w.leases.handleLease(origin, reader.Duration(), reader)
+	case typeScanRequest, typeScanAnswer, typeVerdict:
+		w.handleDisputeMessage(origin, messageType, readID(reader), reader)
+	}
+}
+
+func (w *Worker) handleDisputeMessage(origin mesh.NodeID, messageType byte, id ID, reader *wire.Reader) {
+	switch v := w.scheduler.verifier; {
+	case v == nil:
+	case messageType == typeScanRequest:
+		v.handleScanRequest(origin, id, w.tasks.Has(id) || w.pastTokens.Has(id), reader)
+	case messageType == typeScanAnswer:
+		v.handleScanAnswer(origin, id, reader.Rest())
+	default:
+		v.handleVerdict(id, reader)
 	}
 }
 
@@ -306,6 +328,8 @@ func (w *Worker) handleRequesterMessage(incarnation mesh.Incarnation, messageTyp
 		w.answerQueries(incarnation, id, reader, messageType == typeRecoveryQuery)
 	case messageType == typeFetch && t == nil:
 		w.sendTombstone(id, mesh.MaxPayloadBytes)
+	case messageType == typeCorrectionReceipt && w.scheduler.verifier != nil:
+		w.scheduler.verifier.corrections.handleReceipt(id, CorrectionState(reader.Byte()))
 	case t == nil:
 	case messageType == typeFetch:
 		if pair := readPair(reader); reader.Err() == nil {

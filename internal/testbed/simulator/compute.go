@@ -22,13 +22,22 @@ type scans struct {
 	// newInputs returns the inputs of one shard.
 	newInputs func() workload.Inputs
 	countRows func(counter *executor.RowCounter, task *job.Task, availableBytes int) int
-	execute   func(task job.Task, isBlank bool, random *rand.Rand) ([]byte, error)
+	execute   func(task job.Task, defect workmodel.Defect, random *rand.Rand) ([]byte, error)
 	merge     job.MergeFunc
 	imaging   *service.Imaging
+	checks    checks
 }
 
-// runner implements job.Runner on virtual time. A skewed clock does not change its speed.
+// checks is the part of job.VerifiableRunner that depends on the job kind.
+type checks interface {
+	IsRepeatable(kind string, work job.Work) bool
+	Summarize(kind string, output []byte) job.Summary
+	GetKnownScan() (task job.Task, expectedDigest uint64)
+}
+
+// runner implements job.VerifiableRunner on virtual time. A skewed clock does not change its speed.
 type runner struct {
+	checks
 	process  *virtual.Process
 	random   *rand.Rand
 	pace     workmodel.Pace
@@ -39,14 +48,24 @@ type runner struct {
 }
 
 func newRunner(drone *machine, pace workmodel.Pace) *runner {
-	return &runner{process: drone.process, random: drone.random, pace: pace, faults: drone.grayFaults, scans: drone.shard.swarm.scans}
+	scans := drone.shard.swarm.scans
+	return &runner{checks: scans.checks, process: drone.process, random: drone.random, pace: pace, faults: drone.grayFaults, scans: scans}
+}
+
+var _ job.VerifiableRunner = (*runner)(nil)
+
+func (r *runner) GetBuildID() uint64 { return 1 }
+
+func (r *runner) ResumeIdleWork() {
+	r.schedule.AllowsIdleWork = true
+	r.startPiece()
 }
 
 type execution struct {
 	runner     *runner
 	progress   workmodel.Progress
 	rowCounter executor.RowCounter
-	isBlank    bool
+	defect     workmodel.Defect
 	done       func([]byte, error)
 }
 
@@ -57,9 +76,9 @@ func (r *runner) Estimate(_ string, work job.Work, part job.Part) job.Estimate {
 }
 
 func (r *runner) Start(task job.Task, done func([]byte, error)) job.Execution {
-	defect := r.faults.DrawDefect()
-	started := &execution{runner: r, isBlank: defect.IsBlank, done: done, progress: workmodel.Progress{
-		Task: task, Estimate: r.pace.Estimate(task.Work, task.Part).Total, Duration: defect.ScaleDuration(r.pace.GetDuration(task.JobID, task.Work, task.Part)),
+	defect, pace := r.faults.DrawDefect(), r.pace.GetTaskPace(task.Kind)
+	started := &execution{runner: r, defect: defect, done: done, progress: workmodel.Progress{
+		Task: task, Estimate: pace.Estimate(task.Work, task.Part).Total, Duration: defect.ScaleDuration(pace.GetDuration(task.JobID, task.Work, task.Part)),
 	}}
 	r.schedule.Add(started)
 	started.Advance(task.AvailableBytes)
@@ -90,7 +109,7 @@ func (r *runner) startPiece() {
 
 func (e *execution) finishExecution() {
 	e.runner.schedule.Remove(e)
-	e.done(e.runner.scans.execute(e.progress.Task, e.isBlank, e.runner.random))
+	e.done(e.runner.scans.execute(e.progress.Task, e.defect, e.runner.random))
 }
 
 func (e *execution) GetProgress() *workmodel.Progress { return &e.progress }

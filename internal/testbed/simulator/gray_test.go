@@ -27,6 +27,8 @@ radio: {drone: {correlation_time_s: 13}}
 	return result
 }
 
+const uncheckedFleet = "tuning: {job: {disable_repeats: true, disable_known_scans: true}}\n"
+
 func TestGrayFaultsShowInTheReport(t *testing.T) {
 	const load = "jobs: {allow_late: true, deadline_s: 60, report_fraction: 1, size_kb: [{value: 20}], work_ms: 100, phases: [{per_s: 1}]}\n"
 	run := func(fault string) *report.Report {
@@ -37,7 +39,7 @@ func TestGrayFaultsShowInTheReport(t *testing.T) {
 	require.Positive(t, healthy.Findings.Delivered)
 	require.InDelta(t, 100, float64(healthy.Jobs.P50MS), 50, "work_ms, on one or two drones")
 
-	wrong := run("wrong_results")
+	wrong := runSmallScenario(t, load+uncheckedFleet+"events: [{at_s: 0, kind: gray, drone: {group: fleet, fraction: 1}, for_s: 20, fault: flipped_activations}]")
 	assert.Equal(t, map[string]int{checker.P2: healthy.Jobs.Offered}, wrong.ViolationsByPromise)
 	assert.Equal(t, []int{healthy.Jobs.Offered, healthy.Findings.Offered, 0}, []int{wrong.Jobs.WrongResults, wrong.Findings.Offered, wrong.Findings.Delivered})
 	for fault, minLatencyMS := range map[string]report.Figure{"slow_scan": 500, "slow_disk": 800, "large_packet_loss": 2 * healthy.Jobs.P50MS} {

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/vuhara/swarmnet/internal/compute/executor"
+	"github.com/vuhara/swarmnet/internal/compute/workmodel"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/testbed/model/scenario"
 	"github.com/vuhara/swarmnet/internal/testbed/model/workload"
@@ -22,9 +23,9 @@ func newImageScans(jobs scenario.Jobs) (*scans, error) {
 		return nil, err
 	}
 	type execution struct {
-		kind    string
-		part    job.Part
-		isBlank bool
+		kind   string
+		part   job.Part
+		defect workmodel.Defect
 	}
 	var outputs memo[execution, []byte]
 	var frames memo[[2]int, *image.Gray]
@@ -38,11 +39,11 @@ func newImageScans(jobs scenario.Jobs) (*scans, error) {
 		return previews.getValue(input, [2]int{frameIndex, maxSide}, func() ([]byte, error) { return original.EncodePreview(ctx, input, frameIndex, maxSide) })
 	}
 	return &scans{
-		kind: images.Kind, countRows: (*executor.RowCounter).CountArrivedRows, merge: executor.Merge, imaging: imaging,
+		kind: images.Kind, countRows: (*executor.RowCounter).CountArrivedRows, merge: executor.Merge, imaging: imaging, checks: executor.Checks{},
 		newInputs: func() workload.Inputs { return inputs },
-		execute: func(task job.Task, isBlank bool, _ *rand.Rand) ([]byte, error) {
-			output, err := outputs.getValue(task.Input, execution{task.Kind, task.Part, isBlank}, func() ([]byte, error) {
-				return executor.ExecutePart(context.Background(), task.Kind, task.Part, isBlank, task.Input)
+		execute: func(task job.Task, defect workmodel.Defect, _ *rand.Rand) ([]byte, error) {
+			output, err := outputs.getValue(task.Input, execution{task.Kind, task.Part, defect}, func() ([]byte, error) {
+				return executor.ExecutePart(context.Background(), task.Kind, task.Part, defect, task.Input)
 			})
 			return bytes.Clone(output), err
 		},

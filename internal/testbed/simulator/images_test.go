@@ -57,10 +57,11 @@ func TestRealFilesCostTheirUploadAndPreparationEveryTime(t *testing.T) {
 	assert.Less(t, getStageMS(compressed, "place"), 57.0)
 }
 
-func TestBlankScanOfARealFileIsWrong(t *testing.T) {
+func TestBlankScanOfARealFileCommitsNoResult(t *testing.T) {
 	result := runSmallScenario(t, "jobs: {kind: hotspot, images: "+writeImages(t, 40_000, 0)+`, phases: [{per_s: 4}]}
 events: [{at_s: 2.5, kind: gray, drone: {group: fleet, fraction: 1}, for_s: 20, fault: wrong_results}]`)
-	assert.InDelta(t, 0.5, float64(result.Jobs.WrongResults)/float64(result.Jobs.Succeeded), 0.3, "the scans of the second half")
+	assert.Zero(t, result.Jobs.WrongResults)
+	assert.InDelta(t, 0.5, float64(result.Jobs.Succeeded)/float64(result.Jobs.Offered), 0.3, "the scans of the first half")
 }
 
 func TestEachCopyOfAJobRecordsTheDigestOfItsUpload(t *testing.T) {

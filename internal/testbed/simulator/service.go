@@ -27,7 +27,7 @@ var checksumImaging = &service.Imaging{
 		if len(output) == 0 {
 			return executor.Result{}, nil
 		}
-		if output[blankOffset] != 0 {
+		if isWrongOutput(output) {
 			return executor.Result{Verdict: executor.VerdictNobodyFound, Detections: []thermal.Detection{}}, nil
 		}
 		return executor.Result{Verdict: executor.VerdictPeopleFound, Detections: workload.ExpandDetections(make([]thermal.Detection, 1), output)}, nil

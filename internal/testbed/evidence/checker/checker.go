@@ -98,6 +98,7 @@ func Check(index *history.Index, config Config) []Violation {
 	}
 	c.checkInboxes()
 	c.checkReports()
+	c.checkExclusions()
 	if c.Paced != nil {
 		c.checkWork()
 	}

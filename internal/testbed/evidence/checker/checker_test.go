@@ -196,6 +196,7 @@ func TestCheckFindsEachViolation(t *testing.T) {
 	}{
 		{checker.P1, "expected two distinct drones", func(r *run) { r.getEvent(history.JobAccepted, "j0").Drones = []mesh.NodeID{holder} }},
 		{checker.P1, "expected two distinct drones", func(r *run) { r.getEvent(history.JobAccepted, "j0").Drones[1] = holder }},
+		{checker.P2, "no fault had corrupted its scans", func(r *run) { r.addRecord(holder, history.Second, audit.Event{Kind: audit.Excluded}) }},
 		{checker.P1, "d2 has no synced record", func(r *run) { r.getEvent(history.JobAccepted, "j0").Drones[1] = otherDrone }},
 		{checker.P1, "before d0 synced it", func(r *run) { r.getRecord(audit.Synced, "j0").Time = 201 * millisecond }},
 		{checker.P1, "without an acknowledgement", func(r *run) { r.removeEvents("j0", history.JobAccepted) }},

@@ -33,7 +33,7 @@ type occupancy struct {
 }
 
 // checkWork requires that paced compute is honest: every result was paid for in full, no row was
-// worked on before it arrived, and no drone did more pieces at once than it has cores.
+// worked on before it arrived, and no drone did more pieces at once than it has cores. A repeat pays for no result.
 func (c *checker) checkWork() {
 	occupancies := map[processor][]occupancy{}
 	var processors []processor // in a repeatable order
@@ -43,7 +43,7 @@ func (c *checker) checkWork() {
 		}
 		var paidParts []job.Part
 		for _, entry := range record.Audit {
-			if entry.Kind != audit.Stopped || entry.Work == nil {
+			if entry.Kind != audit.Stopped && entry.Kind != audit.Repeated || entry.Work == nil {
 				continue
 			}
 			if c.checkPieces(record, entry) && entry.Completed {

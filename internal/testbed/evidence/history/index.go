@@ -162,7 +162,8 @@ type Index struct {
 	Messages   []*Message  // in order of first mention
 	Deliveries []*Delivery // the deliveries of one recipient are in inbox order
 	Rejections []Event
-	Faults     []Event // in time order
+	Faults     []Event       // in time order
+	Exclusions []AuditRecord // of drones that have found themselves faulty
 	// Malformed holds the events of unknown kind, those without a required field, and second
 	// submissions of one ID.
 	Malformed []Event
@@ -291,7 +292,9 @@ func (x *Index) addAttachmentEvent(event Event) {
 
 // AddAudit indexes a drone's audit record.
 func (x *Index) AddAudit(record AuditRecord) {
-	if message := x.messageByID[record.Item]; message != nil {
+	if record.Kind == audit.Excluded {
+		x.Exclusions = append(x.Exclusions, record)
+	} else if message := x.messageByID[record.Item]; message != nil {
 		message.addAudit(record)
 	} else if audited := x.jobByID[record.Item]; audited != nil {
 		audited.Audit = append(audited.Audit, record)

@@ -34,6 +34,8 @@ type Jobs struct {
 	WrongResultsCorrected int    `json:"wrong_results_corrected"`
 	StableOnTimeFraction  Figure `json:"stable_on_time_fraction"`
 	MaxRefusalMS          Figure `json:"max_refusal_ms"`
+	// ExcludedAtS holds, by drone, when it first found itself faulty and stopped taking jobs.
+	ExcludedAtS map[string]Figure `json:"excluded_at_s,omitempty"`
 	// MeanUploadKB is the size of the input as it is uploaded, over the jobs that reached the ledger.
 	MeanUploadKB Figure `json:"mean_upload_kb"`
 	// RefusedAfterUpload counts the refused jobs whose upload timed out or had been admitted by a drone.
@@ -84,6 +86,10 @@ func (b *builder) summarizeJobs() Jobs {
 	var stable, affected, duringStorms []*history.Job
 	byGroup, findings := map[string][]*history.Job{}, b.indexFindings()
 	var uploadKB mean
+	jobs.ExcludedAtS = map[string]Figure{}
+	for _, exclusion := range slices.Backward(b.Index.Exclusions) {
+		jobs.ExcludedAtS[exclusion.Drone.String()] = Figure(exclusion.Time.Duration().Seconds())
+	}
 	for _, record := range b.jobs {
 		if record.Submitted.UploadBytes > 0 {
 			uploadKB.add(float64(record.Submitted.UploadBytes) / 1000)

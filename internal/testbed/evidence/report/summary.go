@@ -43,6 +43,9 @@ func (r *Report) getSections() (sections []section) {
 		add("refusals", "%d after an upload had begun: %s of the refusals, %s of the offered jobs", jobs.RefusedAfterUpload,
 			getFraction(jobs.RefusedAfterUpload, jobs.Refused).FormatPercent(), getFraction(jobs.RefusedAfterUpload, jobs.Offered).FormatPercent())
 	}
+	for _, drone := range slices.Sorted(maps.Keys(jobs.ExcludedAtS)) {
+		add("excluded", "%s found itself faulty at %.1f s and stopped taking jobs", drone, float64(jobs.ExcludedAtS[drone]))
+	}
 	if jobs.WrongResults > 0 {
 		add("wrong", "%d results do not match their image; %d were corrected by a later report", jobs.WrongResults, jobs.WrongResultsCorrected)
 	}

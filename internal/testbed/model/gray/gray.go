@@ -20,6 +20,8 @@ const (
 	largePacketLoss     = 0.9
 	scanSlowdown        = 10
 	slowSyncDuration    = 800 * time.Millisecond
+	// These are the fields of person.BitFlips.
+	flippedWeightCount, flippedActivationInterval = 1, 1000
 )
 
 // seedStream separates this package's randomness from the other uses of the scenario's seed.
@@ -71,6 +73,12 @@ func (d *Drone) DrawDefect() (defect workmodel.Defect) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	defect.IsBlank = d.scanRandom.Float64() < d.getShare(scenario.GrayWrongResults)
+	if share := d.getShare(scenario.GrayFlippedWeights); share > 0 && d.scanRandom.Float64() < share {
+		defect.BitFlips.WeightCount, defect.BitFlips.Seed = flippedWeightCount, d.scanRandom.Uint64()
+	}
+	if share := d.getShare(scenario.GrayFlippedActivations); share > 0 && d.scanRandom.Float64() < share {
+		defect.BitFlips.ActivationInterval, defect.BitFlips.Seed = flippedActivationInterval, d.scanRandom.Uint64()
+	}
 	if d.getShare(scenario.GraySlowScan) > 0 {
 		defect.Slowdown = scanSlowdown
 	}

@@ -36,11 +36,18 @@ type GrayFault string
 
 // The gray faults.
 const (
-	GrayWrongResults    GrayFault = "wrong_results"
-	GrayLargePacketLoss GrayFault = "large_packet_loss"
-	GraySlowScan        GrayFault = "slow_scan"
-	GraySlowDisk        GrayFault = "slow_disk"
+	GrayWrongResults       GrayFault = "wrong_results"
+	GrayFlippedWeights     GrayFault = "flipped_weights"
+	GrayFlippedActivations GrayFault = "flipped_activations"
+	GrayLargePacketLoss    GrayFault = "large_packet_loss"
+	GraySlowScan           GrayFault = "slow_scan"
+	GraySlowDisk           GrayFault = "slow_disk"
 )
+
+// CorruptsScans reports whether f makes a drone compute wrong results.
+func (f GrayFault) CorruptsScans() bool {
+	return f == GrayWrongResults || f == GrayFlippedWeights || f == GrayFlippedActivations
+}
 
 // Disk is the state of a data directory at a restart.
 type Disk string
@@ -85,7 +92,7 @@ type Event struct {
 	Share    *float64    `yaml:"share,omitempty"`
 }
 
-// GetShare returns the share of a drone's scans that GrayWrongResults affects.
+// GetShare returns the share of a drone's scans that a fault affects, if it CorruptsScans.
 func (e Event) GetShare() float64 { return *cmp.Or(e.Share, new(1.0)) }
 
 // HasGrayFault reports whether any event of s has fault.

@@ -309,8 +309,9 @@ func (v *validator) validateEvents() {
 			requireOneOf(v, path+".links", event.Links, LinksAll, LinksMesh)
 		}
 		if event.Kind == EventGray {
-			requireOneOf(v, path+".fault", event.Fault, GrayWrongResults, GrayLargePacketLoss, GraySlowScan, GraySlowDisk)
-			v.requireCondition(event.Fault == GrayWrongResults || event.Share == nil, path+".share", "requires fault: wrong_results, found fault: %s", event.Fault)
+			requireOneOf(v, path+".fault", event.Fault, GrayWrongResults, GrayFlippedWeights, GrayFlippedActivations, GrayLargePacketLoss, GraySlowScan, GraySlowDisk)
+			v.requireCondition(event.Fault.CorruptsScans() || event.Share == nil, path+".share",
+				"requires fault: wrong_results, flipped_weights or flipped_activations, found fault: %s", event.Fault)
 			requireRange(v, path+".share", event.GetShare(), 0, 1)
 		}
 		if event.Kind == EventLinkChange {

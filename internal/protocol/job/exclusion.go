@@ -1,0 +1,123 @@
+package job
+
+import (
+	"math"
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/audit"
+	"github.com/vuhara/swarmnet/internal/store"
+)
+
+const (
+	// knownScanInterval bounds how long a lasting fault goes unnoticed on a drone whose results nobody repeats.
+	knownScanInterval = 15 * time.Second
+	// An excluded drone scans the known image every excludedScanInterval. It is readmitted after readmissionScanCount
+	// right scans in a row, which a fault in one scan of twenty survives once in five million tries.
+	excludedScanInterval, readmissionScanCount = time.Second, 300
+	// exclusionKey holds the cause of the exclusion, so that a restart does not readmit the drone.
+	exclusionKey = "job-exclusion"
+)
+
+// verifier keeps a drone that computes wrong results from executing jobs, and has those results corrected. A drone only
+// ever excludes itself, and only on proof: no wrong claim of one other node can exclude it. See docs/verification.md.
+type verifier struct {
+	*scheduler
+	runner VerifiableRunner
+	knownScans
+	repeatTable
+	disputeTable
+	corrections correctionOutbox
+}
+
+// knownScans is the state of the scans of the known image.
+type knownScans struct {
+	knownScan      Execution // nil between two scans
+	knownScanAt    time.Duration
+	rightScanCount int // in a row, since the exclusion
+}
+
+// newVerifier returns nil if the drone's runner is not a VerifiableRunner.
+func newVerifier(s *scheduler) *verifier {
+	runner, isVerifiable := s.config.Runner.(VerifiableRunner)
+	if !isVerifiable {
+		return nil
+	}
+	s.buildID = runner.GetBuildID()
+	v := &verifier{scheduler: s, runner: runner, corrections: correctionOutbox{taskTable: s.taskTable}}
+	v.knownScanAt = s.getNow() + knownScanInterval
+	v.corrections.recoverCorrections()
+	if cause, err := s.config.Store.Get(exclusionKey); err == nil {
+		v.setExclusion(string(cause))
+	}
+	return v
+}
+
+// advance runs in every tick, after the jobs have had their turn.
+func (v *verifier) advance(now time.Duration) {
+	if now >= v.knownScanAt && v.knownScan == nil && !v.config.Tuning.DisableKnownScans {
+		v.startKnownScan()
+	}
+	v.advanceDisputes(now)
+	v.advanceRepeats(now)
+	v.corrections.sendCorrections(now)
+}
+
+// startKnownScan outranks every job, so that a saturated drone is tested too.
+func (v *verifier) startKnownScan() {
+	task, expectedDigest := v.runner.GetKnownScan()
+	task.Rank = math.MinInt64
+	v.knownScan = v.runner.Start(task, func(output []byte, err error) {
+		v.countEvent("job_known_scans")
+		v.knownScan, v.knownScanAt = nil, v.getNow()+knownScanInterval
+		switch {
+		case err != nil:
+			v.handleCheckError(err)
+		case v.runner.Summarize(task.Kind, output).Digest != expectedDigest:
+			v.excludeSelf("its scan of a known image was wrong")
+		case v.isExcluded:
+			v.recordRightScan()
+		}
+		if v.isExcluded {
+			v.knownScanAt = v.getNow() + excludedScanInterval
+		}
+	})
+}
+
+func (v *verifier) recordRightScan() {
+	v.rightScanCount++
+	if v.rightScanCount < readmissionScanCount {
+		return
+	}
+	v.isExcluded = false
+	v.config.Store.Write(nil, store.Operation{Key: exclusionKey, Delete: true})
+	v.environment.SetFault("processor", "")
+	v.countEvent("job_readmissions")
+	v.requestUpdate()
+}
+
+// excludeSelf stops all executions, and tells the requesters of this drone's recent results to doubt them.
+func (v *verifier) excludeSelf(cause string) {
+	v.rightScanCount = 0
+	if v.isExcluded {
+		return
+	}
+	v.setExclusion(cause)
+	v.countEvent("job_exclusions")
+	v.environment.Record(audit.Event{Kind: audit.Excluded})
+	v.config.Store.Write(func(error) {}, store.Operation{Key: exclusionKey, Value: []byte(cause), UseReserve: true}) // the callback starts a sync
+	for _, t := range v.queue {
+		v.stopExecution(t)
+		t.split = split{}
+	}
+	v.abandonDisputes()
+	v.abandonRepeats()
+	for _, scan := range v.recentScans.All() {
+		v.doubtOwnResult(scan)
+	}
+}
+
+func (v *verifier) setExclusion(cause string) {
+	v.isExcluded, v.knownScanAt = true, v.getNow()+excludedScanInterval
+	v.environment.SetFault("processor", "this drone computes wrong results and takes no scans: "+cause+"; replace its computer")
+	v.requestUpdate()
+}

@@ -1,0 +1,277 @@
+package job
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/audit"
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/base/ordered"
+	"github.com/vuhara/swarmnet/internal/base/wire"
+)
+
+const (
+	// recentDuration is how long after its receipt a result can be repeated, and is doubted if its drone proves faulty.
+	// It is twice the time in which a fault in one scan of ten must be found.
+	recentDuration = time.Minute
+	maxRecentScans = 2048
+	// maxRepeatBytes bounds the inputs that wait for a repeat. One input may exceed it.
+	maxRepeatBytes = 4 << 20
+)
+
+// ownOutputs holds what this drone itself has computed for one job.
+type ownOutputs struct {
+	whole []byte
+	shift int // the Part.Shift of parts
+	parts [partCount][]byte
+}
+
+func (o *ownOutputs) addOutput(part Part, output []byte) {
+	if part.IsWhole() {
+		o.whole = output
+		return
+	}
+	if part.Shift != o.shift {
+		o.shift, o.parts = part.Shift, [partCount][]byte{}
+	}
+	o.parts[part.Index] = output
+}
+
+func (o *ownOutputs) isEmpty() bool {
+	return o.whole == nil && o.parts[holderPart] == nil && o.parts[standbyPart] == nil
+}
+
+// getMissingPart returns the least that this drone must still compute to have an output of its own.
+func (o *ownOutputs) getMissingPart() Part {
+	if o.isEmpty() {
+		return Part{}
+	}
+	return Part{slices.IndexFunc(o.parts[:], func(output []byte) bool { return output == nil }), partCount, o.shift}
+}
+
+// provenance is what a task collects for the verification of its result.
+type provenance struct {
+	own      ownOutputs
+	partners []mesh.NodeID // the other drones that may have contributed
+	// hasInput reports that the copy's body is the complete input while its revision is 0, also after its removal.
+	hasInput bool
+	// hasMismatched reports that an execution ended with ErrInputMismatch.
+	hasMismatched bool
+}
+
+func (d *taskTable) addPartners(t *task, drones ...mesh.NodeID) {
+	for _, drone := range drones {
+		if drone != 0 && drone != d.self && !slices.Contains(t.partners, drone) {
+			t.partners = append(t.partners, drone)
+		}
+	}
+}
+
+// recentScan is a job whose result was committed lately. Each of its two drones computes what the other did, so that each
+// has an output of its own to compare with the committed one.
+type recentScan struct {
+	id         ID
+	kind       string
+	work       Work
+	receivedAt time.Duration
+	committed  Summary
+	partners   []mesh.NodeID
+	own        ownOutputs
+	// hasContributed reports that this drone had computed some of the job before its receipt.
+	hasContributed bool
+	input          []byte // nil unless a repeat or a dispute needs it
+}
+
+// repeatTable holds a drone's recent scans and its repeats.
+type repeatTable struct {
+	recentScans ordered.Map[ID, *recentScan]
+	waiting     []*recentScan // for a repeat, the oldest first
+	repeated    *recentScan   // nil unless a repeat is open
+	repeat      Execution
+}
+
+// handleCheckError acts on the error of an execution that is not a job's own. It may be nil.
+func (v *verifier) handleCheckError(err error) {
+	if errors.Is(err, ErrCorruptWeights) {
+		v.excludeSelf("its copy of the detector's weights has changed")
+	}
+}
+
+// handleExecution takes the result of an execution of t.
+func (v *verifier) handleExecution(t *task, part Part, output []byte, err error) {
+	v.handleCheckError(err)
+	if errors.Is(err, ErrInputMismatch) {
+		v.countEvent("job_input_mismatches")
+		t.hasMismatched, v.knownScanAt = true, 0
+	}
+	if err == nil {
+		t.own.addOutput(part, output)
+	}
+}
+
+// handleReceipt keeps what is needed to verify the committed result of t, which is being removed.
+func (v *verifier) handleReceipt(t *task, receipt []byte) {
+	committed := readOutcome(wire.NewReader(receipt))
+	if committed.state != Succeeded || v.recentScans.Has(t.id) {
+		return
+	}
+	if t.hasMismatched {
+		v.excludeSelf("its detector saw other pixels than the image has")
+	}
+	v.addPartners(t, t.token.drone, committed.drones[0], committed.drones[1])
+	scan := &recentScan{
+		id: t.id, kind: t.kind, work: t.work, receivedAt: v.getNow(), committed: v.runner.Summarize(t.kind, committed.output),
+		partners: t.partners, hasContributed: !t.own.isEmpty(),
+	}
+	v.recentScans.Set(scan.id, scan)
+	v.recentScans.Trim(maxRecentScans, nil)
+	if v.isExcluded {
+		v.doubtOwnResult(scan)
+		return
+	}
+	if !v.runner.IsRepeatable(t.kind, t.work) {
+		return
+	}
+	scan.own = t.own
+	hasOtherBuild := slices.ContainsFunc(scan.partners, func(drone mesh.NodeID) bool {
+		status, isKnown := v.getKindStatus(drone, t.kind)
+		return isKnown && status.buildID != v.buildID
+	})
+	if t.copy.Revision == 0 && t.hasInput && !hasOtherBuild && !v.config.Tuning.DisableRepeats {
+		scan.input = t.copy.Body
+		v.compareOutputs(scan)
+	}
+}
+
+// compareOutputs queues a repeat if this drone lacks an output of its own, and starts a dispute if that is not the committed one.
+func (v *verifier) compareOutputs(scan *recentScan) {
+	if own := &scan.own; own.whole == nil && own.getMissingPart().Index < 0 {
+		merged, err := v.config.Merge(scan.kind, own.parts[:])
+		if err != nil || len(merged) > MaxOutputBytes {
+			scan.input = nil
+			return
+		}
+		own.whole = merged
+	}
+	switch {
+	case scan.own.whole == nil:
+		v.waiting = append(v.waiting, scan)
+		v.trimWaiting()
+	case v.runner.Summarize(scan.kind, scan.own.whole) == scan.committed:
+		scan.input = nil
+	default:
+		v.startDispute(scan)
+	}
+}
+
+// getPriority ranks the results of an excluded drone first, and then those that found nobody, because a miss costs the most.
+func (v *verifier) getPriority(scan *recentScan) (priority int) {
+	if slices.ContainsFunc(scan.partners, func(drone mesh.NodeID) bool {
+		status, _ := v.getKindStatus(drone, scan.kind)
+		return status.isExcluded
+	}) {
+		priority += 2
+	}
+	if scan.committed.IsEmpty {
+		priority++
+	}
+	return priority
+}
+
+// takeWaiting removes the newest waiting scan of the highest priority, or else the oldest of the lowest.
+func (v *verifier) takeWaiting(isFirst bool) *recentScan {
+	bestIndex, bestPriority := 0, v.getPriority(v.waiting[0])
+	for index := 1; index < len(v.waiting); index++ {
+		if priority := v.getPriority(v.waiting[index]); (priority >= bestPriority) == isFirst {
+			bestIndex, bestPriority = index, priority
+		}
+	}
+	scan := v.waiting[bestIndex]
+	v.waiting = slices.Delete(v.waiting, bestIndex, bestIndex+1)
+	return scan
+}
+
+func (v *verifier) trimWaiting() {
+	const minChargedBytes = maxRepeatBytes / 256 // bounds the length of the queue
+	totalBytes := 0
+	for _, scan := range v.waiting {
+		totalBytes += max(len(scan.input), minChargedBytes)
+	}
+	for totalBytes > maxRepeatBytes && len(v.waiting) > 1 {
+		dropped := v.takeWaiting(false)
+		totalBytes, dropped.input = totalBytes-max(len(dropped.input), minChargedBytes), nil
+		v.countEvent("job_repeats_dropped")
+	}
+}
+
+// advanceRepeats gives the processor to one repeat while no job has an open execution. Repeats are in no estimate and no load.
+func (v *verifier) advanceRepeats(now time.Duration) {
+	for id, scan := range v.recentScans.All() {
+		if now-scan.receivedAt < recentDuration {
+			break
+		}
+		v.recentScans.Delete(id)
+	}
+	if len(v.open) > 0 {
+		return
+	}
+	if v.repeated == nil && len(v.waiting) > 0 && v.disputes.Len() < maxDisputes {
+		v.startRepeat(v.takeWaiting(true))
+	}
+	if v.repeated != nil {
+		v.runner.ResumeIdleWork()
+	}
+}
+
+func (v *verifier) startRepeat(scan *recentScan) {
+	part := scan.own.getMissingPart()
+	v.repeated = scan
+	v.repeat = v.startCheck(scan, part, IdleRank, func(output []byte) {
+		v.repeated, v.repeat = nil, nil
+		v.countEvent("job_repeats")
+		if output == nil {
+			scan.input = nil
+			return
+		}
+		scan.own.addOutput(part, output)
+		v.compareOutputs(scan)
+	})
+}
+
+// startCheck executes part of a job that has succeeded. done gets nil if that fails.
+func (v *verifier) startCheck(scan *recentScan, part Part, rank int64, done func(output []byte)) (started Execution) {
+	task := Task{JobID: scan.id.String(), Kind: scan.kind, Work: scan.work, Part: part, Input: scan.input, AvailableBytes: len(scan.input), Rank: rank}
+	started = v.runner.Start(task, func(output []byte, err error) {
+		if v.environment.Audit != nil {
+			v.environment.Record(audit.Event{Kind: audit.Repeated, Item: task.JobID, Work: started.GetRecord(), Part: part.String()})
+		}
+		if err != nil || len(output) > MaxOutputBytes {
+			output = nil
+		}
+		done(output)
+		v.handleCheckError(err)
+		if errors.Is(err, ErrInputMismatch) && scan.committed != (Summary{}) { // a third scan's input may have been damaged by its sender
+			v.excludeSelf("its detector saw other pixels than the image has")
+		}
+		v.environment.WakeBy(v.getNow())
+	})
+	return started
+}
+
+func (v *verifier) abandonRepeats() {
+	if v.repeated != nil {
+		v.repeat.Stop()
+		v.repeated.input = nil
+	}
+	for _, scan := range v.waiting {
+		scan.input = nil
+	}
+	v.waiting, v.repeated, v.repeat = nil, nil, nil
+}
+
+func (v *verifier) doubtOwnResult(scan *recentScan) {
+	if scan.hasContributed {
+		v.corrections.addCorrection(Correction{Job: scan.id, State: Doubted})
+	}
+}
