@@ -47,10 +47,14 @@ type Mayday struct {
 	PositionSource string `json:"position_source,omitempty"`
 	// RepeatOf is the message ID of the original, if the handheld has sent this copy to one that was enrolled
 	// later or is far behind. The original may then arrive after it.
-	RepeatOf string `json:"repeat_of,omitempty"`
+	RepeatOf string   `json:"repeat_of,omitempty"`
+	After    []string `json:"after,omitempty"` // only in messages of earlier releases; a client's value is discarded
 	// SenderStart is where the sender was reported at the time, so that a later report shows a movement.
 	// The sending handheld sets it and RepeatOf, and discards a client's values.
-	SenderStart *Position `json:"sender_start,omitempty"`
+	SenderStart  *Position `json:"sender_start,omitempty"`
+	LastReportID string    `json:"last_report_id,omitempty"` // only in messages of earlier releases; a client's value is discarded
+	IsTeamOnly   bool      `json:"team_only,omitempty"`      // only in messages of earlier releases; a client's value is discarded
+	IsForPosts   bool      `json:"for_posts,omitempty"`      // only in messages of earlier releases; a client's value is discarded
 }
 
 // PositionSourcePairedHandheld marks the mayday of a phone without a fix, which carries its handheld's position.
@@ -83,7 +87,9 @@ type Marker struct {
 	// Patients holds the fields of each injury report of a CASEVAC request.
 	Patients []map[string]string `json:"patients,omitempty"`
 	// Version exceeds that of every edit that the sending handheld had. That handheld sets it, and discards a client's value.
-	Version int64 `json:"version,omitempty"`
+	Version    int64 `json:"version,omitempty"`
+	IsTeamOnly bool  `json:"team_only,omitempty"` // only in messages of earlier releases; a client's value is discarded
+	IsForPosts bool  `json:"for_posts,omitempty"` // only in messages of earlier releases; a client's value is discarded
 }
 
 // NewContent returns the content that carries payload.

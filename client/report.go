@@ -47,7 +47,9 @@ type SurvivorReport struct {
 	// People is most confident first. It is shorter than DetectionCount only for a crowd that exceeds a message.
 	People []Person `json:"people,omitempty"`
 	// RepeatOf is the message ID of the original, if this is a resent copy. Only the sending handheld sets it.
-	RepeatOf string `json:"repeat_of,omitempty"`
+	RepeatOf   string `json:"repeat_of,omitempty"`
+	IsTeamOnly bool   `json:"team_only,omitempty"` // only in messages of earlier releases; a client's value is discarded
+	IsForPosts bool   `json:"for_posts,omitempty"` // only in messages of earlier releases; a client's value is discarded
 }
 
 // GetProbability returns Probability, or Confidence for a report that has none.

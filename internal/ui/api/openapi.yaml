@@ -1076,8 +1076,12 @@ components:
         text: {type: string}
         position: {$ref: "#/components/schemas/Position"}
         position_source: {type: string, description: "`paired_handheld` if a phone without a fix gives its handheld's position."}
+        team_only: {type: boolean, deprecated: true, description: "Only in messages of earlier releases. The handheld discards a client's value."}
+        for_posts: {type: boolean, deprecated: true, description: "Only in messages of earlier releases. The handheld discards a client's value."}
         repeat_of: {type: string, description: "The ID of the original message, in a copy for a handheld that was enrolled later or is far behind. The original may arrive after it."}
+        after: {type: array, items: {type: string}, deprecated: true, description: "Only in messages of earlier releases. The handheld discards a client's value."}
         sender_start: {$ref: "#/components/schemas/Position"}
+        last_report_id: {type: string, deprecated: true, description: "Only in messages of earlier releases. The handheld discards a client's value."}
     SurvivorReport:
       type: object
       description: The data of application/vnd.swarmnet.survivor+json.
@@ -1085,6 +1089,8 @@ components:
       properties:
         job_id: {type: string}
         withdrawn: {type: boolean, description: Cancels the earlier report of job_id. A phone can cancel only its own.}
+        team_only: {type: boolean, deprecated: true, description: "Only in messages of earlier releases. The handheld discards a client's value."}
+        for_posts: {type: boolean, deprecated: true, description: "Only in messages of earlier releases. The handheld discards a client's value."}
         repeat_of: {type: string, description: "The ID of the original message, in a resent copy. The handheld discards a client's value."}
         kind: {type: string}
         image_name: {type: string}
@@ -1129,6 +1135,8 @@ components:
         icon: {type: string}
         fields: {type: object, additionalProperties: {type: string}, description: The lines of a CASEVAC request.}
         patients: {type: array, items: {type: object, additionalProperties: {type: string}}, description: The injury reports of a CASEVAC request.}
+        team_only: {type: boolean, deprecated: true, description: "Only in messages of earlier releases. The handheld discards a client's value."}
+        for_posts: {type: boolean, deprecated: true, description: "Only in messages of earlier releases. The handheld discards a client's value."}
         version: {type: integer, format: int64, description: "Of the edits of one uid, the highest holds. The sending handheld sets it, and discards a client's value."}
     ConsolePoint:
       type: object

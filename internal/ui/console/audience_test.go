@@ -83,8 +83,8 @@ func TestNamedRescuerPassesOnOnlyWhatAlsoWentToThePosts(t *testing.T) {
 		for _, payload := range []any{client.Mayday{Text: "trapped"}, client.Marker{UID: "a"}, newFinding("a", "", 0, 0.9)} {
 			m.send(m.nodes[1], "", payload, client.AddressCommandPost, "h3")
 		}
-		m.send(m.nodes[1], "", client.Mayday{Text: "private"}, "h3")
-		m.send(m.nodes[1], "", client.Marker{UID: "private"}, "h3")
+		m.send(m.nodes[1], "", client.Mayday{Text: "private", IsForPosts: true}, "h3")
+		m.send(m.nodes[1], "", client.Marker{UID: "private", IsForPosts: true}, "h3")
 		m.send(m.nodes[1], "", client.Mayday{Text: "private"}, "h3", "Command", "post5")
 		m.deliverAll()
 		for _, index := range []int{0, 1, firstPost} {
