@@ -130,6 +130,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [A smaller and faster simulator](simulator-speed.md)
 - [Real files in the simulator](simulator-real-files.md)
 - [Scenarios for a disaster's faults](disaster-scenarios.md)
+- [Review of the Wi-Fi model](wifi-model-review.md)
 - [Radios that share the air](shared-air.md)
 - [One upload for both copies: broadcast or overheard](one-upload.md)
 - [Benchmark evidence and the launcher](benchmark-evidence.md)
