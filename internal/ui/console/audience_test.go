@@ -142,7 +142,7 @@ func TestNamedRescuerPassesOnAMarkerThatAlsoWentToThePosts(t *testing.T) {
 	})
 }
 
-func TestNamedRescuerGivesClosedIncidentsToANewPostAsOpen(t *testing.T) {
+func TestNamedRescuerGivesClosedIncidentsToANewPostAsClosed(t *testing.T) {
 	runMission(t, func(m *mission) {
 		for _, payload := range []any{client.Mayday{Text: "trapped"}, newFinding("a", "", 0, 0.9)} {
 			id := m.send(m.nodes[1], "", payload, client.AddressCommandPost, "h3")

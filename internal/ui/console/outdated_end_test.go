@@ -42,7 +42,7 @@ func TestCancellationFromASnapshotEndsNoMaydayByItsClock(t *testing.T) {
 	})
 }
 
-func TestRestoredPostKeepsAMaydayCancelledAfterADiskLoss(t *testing.T) {
+func TestRestoredPostLearnsOfACancellationAfterADiskLoss(t *testing.T) {
 	runMission(t, func(m *mission) {
 		post, sender := m.nodes[0], m.nodes[1]
 		m.send(sender, "", client.Mayday{}, allHands)

@@ -104,7 +104,7 @@ func TestUrgentPhotoDoesNotJoinAnotherFromACatchUp(t *testing.T) {
 	})
 }
 
-func TestAssigneeLacksAnUrgentPhoto(t *testing.T) {
+func TestAssigneeGetsAnUrgentPhoto(t *testing.T) {
 	runMission(t, func(m *mission) {
 		id := m.nodes[0].receiveContent(1, message.Content{ContentType: "image/jpeg", Body: []byte{0xff, 0xd8}, Urgent: true})
 		waitUntilIdle()

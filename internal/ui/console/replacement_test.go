@@ -344,7 +344,7 @@ func TestResentTextIsClosedOnARescuersReplacement(t *testing.T) {
 	})
 }
 
-func TestResentTextStaysOpenIfItsSenderIsLost(t *testing.T) {
+func TestResentTextKeepsItsStatusIfItsSenderIsLost(t *testing.T) {
 	runMission(t, func(m *mission) {
 		sender, id := m.nodes[1], m.send(m.nodes[1], "", "gas leak", client.AddressOwnTeam, client.AddressCommandPost)
 		m.deliverAll()

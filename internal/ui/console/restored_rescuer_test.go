@@ -43,7 +43,7 @@ func TestRestoredRescuerLearnsTheMaydaysSinceItsBackup(t *testing.T) {
 	})
 }
 
-func TestRestoredRescuerLacksALaterMaydayToItsTeam(t *testing.T) {
+func TestRestoredRescuerGetsALaterMaydayToItsTeam(t *testing.T) {
 	runMission(t, func(m *mission) {
 		rescuer := m.nodes[1]
 		restoreBackup := m.createBackup(rescuer)

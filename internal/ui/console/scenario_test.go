@@ -61,7 +61,7 @@ func TestRepeatOfACancellationEndsItsMaydayInEitherArrivalOrder(t *testing.T) {
 	})
 }
 
-func TestPostsDisagreeOnAMaydayBesideAReopenedOne(t *testing.T) {
+func TestPostsAgreeOnAMaydayBesideAReopenedOne(t *testing.T) {
 	runMission(t, func(m *mission) {
 		post := m.nodes[0]
 		id := m.send(m.nodes[1], "", client.Mayday{Text: "first"}, allHands)

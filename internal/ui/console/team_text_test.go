@@ -63,6 +63,6 @@ func TestNewTeamMemberGetsThePrivateTextWhenTheAssigningPostReturns(t *testing.T
 	runMission(t, func(m *mission) { checkNewMembersText(m, true) })
 }
 
-func TestNewTeamMemberWaitsForAPrivateText(t *testing.T) {
+func TestNewTeamMemberGetsAPrivateTextFromAnotherPost(t *testing.T) {
 	runMission(t, func(m *mission) { checkNewMembersText(m, false) })
 }

@@ -361,7 +361,7 @@ func TestRecoveryKeepsATeamMatesPositionAfterADirectedMayday(t *testing.T) {
 	}
 }
 
-func TestErasedTeamMateGetsTheFirstPositionAfterADirectedMayday(t *testing.T) {
+func TestErasedTeamMateGetsTheLatestPositionAfterADirectedMayday(t *testing.T) {
 	runMission(t, func(m *mission) {
 		mate := m.nodes[2]
 		m.send(m.nodes[1], "", client.Mayday{Position: getPositionEast(100, 0)}, allHands)
@@ -421,7 +421,7 @@ func TestPostThatMissedTheSendersStartRelaysNoReturn(t *testing.T) {
 	})
 }
 
-func TestReturnIsNotRelayedIfTheSenderStartedElsewhere(t *testing.T) {
+func TestAssigneeLearnsOfAReturnIfTheSenderStartedElsewhere(t *testing.T) {
 	runMission(t, func(m *mission) {
 		m.assignNewIncident(client.Mayday{Position: getPositionEast(100, 0)}, allHands, "h3")
 		m.moveSender(300)

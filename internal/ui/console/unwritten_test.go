@@ -54,7 +54,7 @@ func TestPostKeepsTheResponsesThatItsFullOutboxHasDeleted(t *testing.T) {
 	}
 }
 
-func TestFullSenderForgetsItsDirectedMayday(t *testing.T) {
+func TestFullSenderKeepsItsDirectedMayday(t *testing.T) {
 	runMission(t, func(m *mission) {
 		m.restartAfterFullDisk(m.nodes[1], 0, func() { m.send(m.nodes[1], "", client.Mayday{}, client.AddressCommandPost) })
 	})

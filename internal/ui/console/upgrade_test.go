@@ -343,7 +343,7 @@ func TestUpgradeFromTheFirstFormatKeepsTheRecipientsOfAMayday(t *testing.T) {
 	}
 }
 
-func TestReplacedMaydayOfTheFirstFormatOutlastsAClosure(t *testing.T) {
+func TestClosureEndsAReplacedMaydayOfTheFirstFormat(t *testing.T) {
 	runMission(t, func(m *mission) {
 		post := m.nodes[0]
 		replacedID := m.send(m.nodes[1], "", client.Mayday{Text: "trapped"}, allHands)
