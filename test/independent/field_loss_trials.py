@@ -192,3 +192,33 @@ def run_overdue(trial: Trial) -> None:
         trial.require("P1-restart", body["state"] == "accepted" and body.get("recovering"), "%s is %s without an answer of its drones", job.key, body["state"])
     swarm.set_links(None)
     require_success(trial, "P1-restart", run_concurrently(client.wait_for_job, jobs))
+
+
+def land_drones(trial: Trial, drones: list[str]) -> list[str]:
+    """Stops the drones at once, and starts them again. Those that report a finished hand-over get an empty disk, and are returned."""
+    exit_statuses = run_concurrently(trial.swarm.stop_node, drones)
+    finished = [drone for drone, status in zip(drones, exit_statuses) if status == 0]
+    for drone in finished:
+        trial.swarm.replace_disk(drone, None)
+    run_concurrently(trial.swarm.start_node, drones)
+    return finished
+
+
+def run_landings(trial: Trial) -> None:
+    """Lands one, two and then all drones at once, while they alone have direct messages and, in the end, messages to all hands."""
+    swarm, client = trial.start_swarm(5, 4, absent=("h2", "h3"))
+    direct = send_waiting_messages(trial, "h0", "h2")
+    wait_for_third_copies(trial, direct)
+    destroy_nodes(trial, ["h0"])
+    for count in (1, 2, 2):
+        drones = trial.generator.sample(swarm.drones, count)
+        trial.require("hand-over", land_drones(trial, drones) == drones, "a hand-over among %s did not finish", drones)
+        time.sleep(DISCOVERY_S)
+    swarm.start_node("h2")
+    wait_for_entries(trial, "h2", direct)
+    broadcasts = [client.send_message("h1", "all", query="until=stored&wait=20s") for _ in range(5)]
+    destroy_nodes(trial, ["h1"])
+    time.sleep(DISCOVERY_S)
+    land_drones(trial, swarm.drones)
+    swarm.start_node("h3")
+    wait_for_entries(trial, "h3", broadcasts, 20)

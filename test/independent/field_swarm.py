@@ -107,6 +107,13 @@ class FieldSwarm:
         process.wait()
         (self.directory / f"{node}.profile").unlink(missing_ok=True)
 
+    def stop_node(self, node: str) -> int:
+        """Sends SIGTERM, and returns the exit status."""
+        self.processes[node].terminate()
+        exit_status = self.processes[node].wait()
+        self.kill_node(node)
+        return exit_status
+
     def copy_disk(self, node: str) -> pathlib.Path:
         """Returns a copy of the disk of a running node, as a power cut would leave it."""
         process = self.processes[node]

@@ -155,7 +155,7 @@ func (l *Log) handleDatagram(peer mesh.Peer, payload []byte) {
 		case r.kind == kindState:
 			l.handleState(origin, r, covered)
 		case r.kind == kindSync:
-			l.syncer.Handle(origin, r.Data)
+			l.handleSync(peer, r)
 		default:
 			return false
 		}

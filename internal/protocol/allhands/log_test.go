@@ -326,6 +326,22 @@ func TestContinuousTrafficDoesNotDelayTheOffersToAReturningHandheld(t *testing.T
 	s.waitUntil(2*time.Second, "it has the mayday", func() bool { return s.handhelds[1].hasReceived(mayday.ID) })
 }
 
+func TestDrainNeedsTwoDronesThatStay(t *testing.T) {
+	for drainingCount, isExpected := range map[int]bool{1: true, 2: true, 3: false, 4: false} {
+		s := newSwarm(t, 1, 4, 1, 0)
+		s.ConnectAll()
+		sent := s.publishEntry(0, PriorityMayday, 100, true)
+		s.waitUntil(3*time.Second, "every drone has the entry", func() bool { return s.countCopies(sent.ID) == 4 })
+		for _, drone := range s.drones[:drainingCount] {
+			drone.Drain()
+		}
+		s.Run(5 * time.Second)
+		for _, drone := range s.drones[:drainingCount] {
+			require.Equal(t, isExpected, drone.IsDrained(), "%d of 4 drones drain", drainingCount)
+		}
+	}
+}
+
 func TestDrainEndsDuringContinuousTraffic(t *testing.T) {
 	s := newLine(t, 3, 2, 0)
 	s.Delay = 30 * time.Millisecond // so that some entry is always on its way

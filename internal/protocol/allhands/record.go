@@ -25,11 +25,12 @@ const (
 type recordFlags byte
 
 const (
-	// flagDurable marks an entry that is part of the log, as opposed to a transient one.
+	// flagDurable marks an entry that is part of the log, as opposed to a transient one. On kindSync it means that the origin is not draining.
 	flagDurable recordFlags = 1 << iota
 	// flagCollecting on kindEntry asks the receiver to report its receipts to the origin, and on kindState marks such a report.
 	flagCollecting
-	// flagFlooded on kindState ends the collection, and is forwarded to all drones.
+	// flagFlooded on kindState ends the collection, and is forwarded to all drones. On kindSync it means that the origin has another
+	// neighbor, which is not draining.
 	flagFlooded
 	// flagConfirmation on kindEntry and kindQuery asks for it on kindState, where it means that the entry is synced: on the
 	// origin if the receiver is a drone, and also on partner if it is the sender.
@@ -68,7 +69,7 @@ func appendRecord(buffer wire.Buffer, r *record) wire.Buffer {
 	buffer = buffer.Byte(byte(r.kind))
 	switch r.kind {
 	case kindSync:
-		return buffer.Bytes(r.Data)
+		return buffer.Byte(byte(r.flags)).Bytes(r.Data)
 	case kindCovered:
 		buffer = buffer.Size(len(r.covered))
 		for _, drone := range r.covered {
@@ -93,7 +94,7 @@ func readRecord(reader *wire.Reader) (r record) {
 	}
 	switch r.kind {
 	case kindSync:
-		r.Data = reader.Bytes()
+		r.flags, r.Data = recordFlags(reader.Byte()), reader.Bytes()
 	case kindDelivery:
 		r.flags, r.age, r.Data = recordFlags(reader.Byte()), readAge(reader), reader.Bytes()
 	case kindCovered:

@@ -1,6 +1,7 @@
 package allhands
 
 import (
+	"slices"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
@@ -32,6 +33,8 @@ type syncPeer struct {
 	// lacksEntry reports that the running comparison has found an entry from before Drain that the peer lacks, and isHandedOver
 	// that one since Drain has found none.
 	lacksEntry, isHandedOver bool
+	// isDraining lasts as long as the incarnation. hasOtherNeighbor is flagFlooded of the latest packet.
+	isDraining, hasOtherNeighbor bool
 }
 
 type repair struct {
@@ -63,9 +66,23 @@ func (l *Log) newSyncer() *setsync.Syncer {
 			return l.network.GetBacklog(peer, mesh.ClassRepair) >= maxBacklogBytes+maxBatchBytes
 		},
 		Send: func(peer mesh.NodeID, packet []byte) {
-			l.sendRecord(peer, mesh.ClassRepair, &record{kind: kindSync, Entry: Entry{Data: packet}})
+			l.sendRecord(peer, mesh.ClassRepair, &record{kind: kindSync, flags: l.getSyncFlags(peer), Entry: Entry{Data: packet}})
 		},
 	})
+}
+
+func (l *Log) getSyncFlags(peer mesh.NodeID) recordFlags {
+	hasOtherNeighbor := slices.ContainsFunc(l.network.GetDroneLinks(), func(link mesh.Link) bool {
+		known := l.peers.Get(link.Peer)
+		return link.Peer.ID != peer && (known == nil || !known.isDraining)
+	})
+	return selectFlag(!l.isDraining, flagDurable) | selectFlag(hasOtherNeighbor, flagFlooded)
+}
+
+func (l *Log) handleSync(peer mesh.Peer, r *record) {
+	known := l.getSyncPeer(peer)
+	known.isDraining, known.hasOtherNeighbor = known.isDraining || !r.flags.has(flagDurable), r.flags.has(flagFlooded)
+	l.syncer.Handle(peer.ID, r.Data)
 }
 
 func (l *Log) getSyncPeer(peer mesh.Peer) *syncPeer {
@@ -93,7 +110,8 @@ func (l *Log) startDueSync() {
 		if link.UpTime > known.startedAt {
 			known.promptCount = maxPromptCount
 		}
-		isDue := (known.promptCount > 0 || now-l.lastSyncAt >= syncInterval) && known.equalVersion != l.itemsVersion || l.isDraining && !known.isHandedOver
+		isDue := (known.promptCount > 0 || now-l.lastSyncAt >= syncInterval) && known.equalVersion != l.itemsVersion ||
+			l.isDraining && !known.isDraining && (!known.isHandedOver || !l.IsDrained())
 		isDue = isDue && (l.usedBytes > 0 || l.hasShownEntries[link.Peer.ID])
 		if isDue && !l.running.Has(link.Peer.ID) && !link.IsSuspect && (selected == nil || known.startedAt < selected.startedAt) {
 			selected, selectedID = known, link.Peer.ID
@@ -177,13 +195,20 @@ func (l *Log) extendSupplier(holder mesh.NodeID) {
 	}
 }
 
-// IsDrained reports whether two neighbors, or the only one, have synced every entry that this drone had before Drain.
+// IsDrained reports whether two neighbors have synced every entry that this drone had before Drain. The only one suffices if it has
+// another neighbor for the second copy. A neighbor that drains too never counts, or each could leave its entries to the other.
 func (l *Log) IsDrained() bool {
-	links, handedOverCount := l.network.GetDroneLinks(), 0
-	for index := range links {
-		if known := l.peers.Get(links[index].Peer); known != nil && known.isHandedOver {
-			handedOverCount++
+	stayingCount, handedOverCount, hasRelay := 0, 0, false
+	for _, link := range l.network.GetDroneLinks() {
+		switch known := l.peers.Get(link.Peer); {
+		case known == nil:
+			stayingCount++
+		case known.isDraining:
+		case known.isHandedOver:
+			stayingCount, handedOverCount, hasRelay = stayingCount+1, handedOverCount+1, known.hasOtherNeighbor
+		default:
+			stayingCount++
 		}
 	}
-	return l.usedBytes == 0 || handedOverCount >= min(max(len(links), 1), 2)
+	return l.usedBytes == 0 || handedOverCount >= 2 || stayingCount == 1 && hasRelay
 }
