@@ -88,7 +88,7 @@ func (s *Swarm) CheckSafety() []string {
 // promises P1 to P3 it requires that the stores empty, and that no accepted allow_late job fails unless
 // four of its executions ended with their drones.
 func (s *Swarm) CheckCompletion() []string {
-	if s.Settle(scenario.DrainLimit) || s.hasRecoveringJob() && s.Settle(scenario.DrainLimit) {
+	if s.Settle(scenario.DrainLimit) || s.hasRecoveringJob() && s.Settle(scenario.DrainLimit) || s.hasJustEndedSilence() && s.Settle(RepairLimit) {
 		s.checkStoresAreEmpty()
 	} else {
 		s.reportOpenWork()
@@ -117,6 +117,15 @@ func (s *Swarm) hasRecoveringJob() bool {
 		}
 	}
 	return false
+}
+
+// hasJustEndedSilence reports whether a job has become unknown so recently that its drones may lack the receipt.
+func (s *Swarm) hasJustEndedSilence() bool {
+	return slices.ContainsFunc(s.Index.Jobs, func(record *history.Job) bool {
+		return slices.ContainsFunc(record.Outcomes, func(outcome history.Event) bool {
+			return outcome.Status == job.Unknown && outcome.Time.Duration() > s.Now()-RepairLimit
+		})
+	})
 }
 
 // checkInboxesAreDistinct finds the repeat of a message that a stale disk still had, which the history
