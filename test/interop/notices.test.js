@@ -53,6 +53,24 @@ test("tells the operator that an assigned mayday was cancelled", async () => {
   await expectNoText(post, "Cancelled: h15");
 });
 
+test("names a team's members before an assignment, and gives a finding its new state back on undo", async () => {
+  await swarm.deliverMessage("h3", { to: ["command-post"], content_type: SURVIVOR, data: { job_id: "j-undo", detection_count: 1 } });
+  const [post, { team }, { contacts }] = [await openConsole(swarm), await swarm.request("/v1/handhelds/h15"), await swarm.request("/v1/roster")];
+  await pressButton(post.locator("#incidents"), "1 possible survivor");
+  await post.getByLabel("Assign to a rescuer or team").fill(team);
+  await expectText(post.locator("#details"), `would get the whole text: ${contacts.filter((contact) => contact.team === team).map(({ callsign }) => callsign).join(", ")}`);
+  await pressButton(post, "Review findings");
+  await waitUntil("the finding is confirmed", async () => {
+    await pressButton(post.locator("#tiles"), /^Person/); // a tile that has just appeared takes no verdict
+    return (await swarm.awaitIncident("kind=survivor")).verdict === "person";
+  });
+  await pressButton(post, "Undo");
+  assert.equal(await waitUntil("the verdict is undone", async () => {
+    const { verdict, status } = await swarm.awaitIncident("kind=survivor");
+    return !verdict && status;
+  }), "new");
+});
+
 test("tells a team mate that a finding was withdrawn", async () => {
   const [page, data] = [await openRescuerPage(swarm, "h18"), { job_id: "j-withdrawn", image_name: "roof.tif", detection_count: 1 }];
   await swarm.deliverMessage("h17", { to: ["team", "command-post"], content_type: SURVIVOR, data });

@@ -92,6 +92,12 @@ function listAssignees(incident) {
   return query ? searchAddresses(query).filter((address) => address !== "all").slice(0, MAX_ASSIGNEE_CHOICES) : [];
 }
 
+/** A post that has missed a move still counts the former member, so the operator sees who would get a private text. @param {string} address of a team */
+function createMemberList(address) {
+  const members = state.contacts.filter(({ team, phone }) => !phone && TEAM_PREFIX + team === address);
+  return createNode("p.muted", { key: address }, `${getTitle(address)} would get the whole text: ${members.map(formatName).join(", ")}`);
+}
+
 /** @param {Incident} incident @param {keyof Draft} name @param {string} label @param {() => unknown} submitField is called by Enter */
 function createField(incident, name, label, submitField) {
   const submit = (/** @type {Event} */ event) => {
@@ -136,6 +142,7 @@ function createActions(incident) {
     createNode("div.row.wrap", {},
       listAssignees(incident).map((address) => createButton(`Assign ${getTitle(address)}`, { status: "assigned", assignee: address })),
       incident.assignee && !isClosed && createButton("Release the assignee", { status: "acknowledged", assignee: "" })),
+    listAssignees(incident).filter((address) => address.startsWith(TEAM_PREFIX)).map(createMemberList),
   ];
 }
 

@@ -182,7 +182,7 @@ function undoVerdict() {
   selectTile(review.tiles.indexOf(tile));
   setVerdict(tile, judgement.before.verdict ?? "", async () => {
     const { before: { status, verdict = "" }, after } = judgement;
-    return after ? sendResponse(after, { status: status === "closed" ? status : "acknowledged", verdict }) : tile.incident;
+    return after ? sendResponse(after, { status: status === "assigned" ? "acknowledged" : status, verdict }) : tile.incident;
   });
   scheduleRender();
 }
