@@ -76,7 +76,7 @@ def run_two_holders(trial: Trial) -> None:
 
 
 def run_region(trial: Trial) -> None:
-    """Destroys a sender and all six drones within 2 km, as soon as its messages and its mayday to all hands are safe. Three drones are farther away."""
+    """Destroys a sender and all six drones within 2 km, as soon as its messages and its maydays show three copies. Three drones are farther away."""
     east_positions_m = {"d0": -300, "d1": 0, "d2": 300, "d3": 1200, "d4": 2400, "d5": 3600, "d6": 4800, "d7": 6000, "d8": 6300}
     links = link_all(["h0", "d0", "d1", "d2", "d3"], ["h1", "h2", "d6", "d7", "d8"]) + " d3-d4 d4-d5 d5-d6"
     swarm, client = trial.start_swarm(9, 3, absent=("h1", "h2", *east_positions_m), links=links)
@@ -86,8 +86,7 @@ def run_region(trial: Trial) -> None:
     messages = send_waiting_messages(trial, "h0", "h1")
     wait_for_third_copies(trial, messages)
     maydays = [client.send_message("h0", addressee, is_mayday=True) for addressee in ("h2", "all")]
-    wait_for_third_copies(trial, maydays[:1], MAYDAY_LIMIT_S)
-    require_message_state(trial, "mayday-stored", client.wait_for_message(maydays[1], "stored", MAYDAY_LIMIT_S), "stored")
+    wait_for_third_copies(trial, maydays, MAYDAY_LIMIT_S)
     destroy_nodes(trial, ["h0", *swarm.drones[:6]])
     run_concurrently(swarm.start_node, ["h1", "h2"])
     wait_for_entries(trial, "h1", messages + maydays[1:])
