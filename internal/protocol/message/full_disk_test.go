@@ -60,7 +60,8 @@ func TestKeyOfAReusedSequenceNumberReturnsNoOtherMessage(t *testing.T) {
 func newFullReserveSwarm(t *testing.T) *swarm {
 	s := newSwarm(t, 1, 2, 3)
 	s.fillDisk(1)
-	for isDelivered := true; isDelivered; {
+	for isDelivered, count := true, 0; isDelivered; count++ {
+		require.Less(t, count, 1000, "the reserve does not fill")
 		id := s.sendUrgentText(0, 1)
 		isDelivered = s.RunUntil(10*time.Second, func() bool { return s.getStatus(id).State == Delivered })
 	}
