@@ -67,7 +67,18 @@ A flag in the receipt would have had to pass through marks, reports and statuses
 
 ## Cost
 
-In the simulator, `peak` has the same message p99 before and after: 118 and 117 ms on seed 72, and 122 and 123 ms on seed 73.
+`swarmnet simulate scenarios/peak.yaml --duration 15s` on seeds 71, 72 and 73. The three builds of a seed ran at the same time on a busy machine, because runs in turn varied by 10%. The processor time includes the simulator's.
+
+| Build | Message p99, ms | Processor time, s | Bytes written, GB |
+|---|---|---|---|
+| The commit before this change | 119, 116, 123 | 157, 134, 147 | 4.29, 4.28, 4.36 |
+| Its first commit | 118, 118, 122 | 162, 137, 153 | 4.34, 4.33, 4.42 |
+| Its last, with holder sets and the all-hands log | 120, 118, 121 | 164, 143, 157 | 4.33, 4.36, 4.43 |
+
+Exact receipts thus cost 2 to 4% of processor time. I did not profile it; each inbox write has one record more. In runs of 20 s in turn, f8f3d34d had a p99 of 118, 118 and 123 ms against 118, 116 and 122.
+It took 205, 215 and 213 s against 166, 204 and 195, but its simulator is slower too.
+
+These runs also found a bug. After the first commit, about 45 of 75,000 messages skipped `stored`, against at most 2. A message that waits for an earlier one's lost acknowledgement had been released by its own cumulative receipt. Its exact receipt now does that.
 
 ## Size
 
@@ -83,3 +94,4 @@ The package did not shrink. The four deleted files had 559 lines, but the flags,
 
 `model/receipts.pml` holds in 2.6 million states, and fails without each of nine safeguards. A third of the random trials end with long faults of one stream; 900 trials gave 301 `early`, 2,806 `late` and 5,998 `maybe_repeat` entries, and no violation.
 None of them reached the abandonment of a message, which only unit tests cover.
+On real processes, four drones behind `nft` partitions gave each of the three flags in `swarmnet inbox`. One old bug script looks for an overtaken mayday only in `deliveries`, and passes once it also reads `repeats`.

@@ -221,6 +221,19 @@ func TestMessageThatArrivesAgainIsFlaggedWhileItsMarksAreOutOfReach(t *testing.T
 	}
 }
 
+// The image has the counter of the run that it interrupts, so no witness knows a higher one.
+func TestMarkAloneFlagsWhatAnImageOfTheSameRunLacks(t *testing.T) {
+	s := newSwarm(t, 1, 2, 2)
+	s.Run(2 * time.Second)
+	image := s.handhelds[1].Disk.Clone()
+	s.deliverWithout(mesh.HandheldID(0))
+	s.restartHandheld(1, image)
+	s.ConnectAll()
+	s.waitUntilIdle()
+	require.EqualValues(t, 2, s.handhelds[1].Environment.Run.Counter)
+	require.Equal(t, []string{"first (maybe_repeat)"}, s.readBodies(1))
+}
+
 func TestKnownIssueUnwitnessedDiskLossRepeatsAMessageWithoutAFlag(t *testing.T) {
 	knownissue.Expect(t, "a new disk that meets no drone with a receipt or an earlier run cannot be told from a handheld's first start")
 	s := newSwarm(t, 1, 2, 2)
