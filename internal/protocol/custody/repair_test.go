@@ -335,3 +335,16 @@ func TestPairsMergeAfterAllTheirDronesHaveChanged(t *testing.T) {
 		s.requireSettled(2*verifyMaxInterval, 2*itemCount, s.drones...)
 	}
 }
+
+func TestLateStatesOfAnEndedDrainDelayNoRepair(t *testing.T) {
+	s := newTestSwarm(t, 3, Tuning{})
+	s.storeOnFirstPair(1, 100)
+	previous := s.drones[2].Environment.Self
+	s.startDrone(s.drones[2].Restart())
+	s.drones[1].Crash()
+	late := state{id: "0", assignment: firstAssignment, flags: flagLeaving}
+	for delay := time.Duration(0); delay < repairTimeout; delay += time.Second {
+		s.Deliver(harness.Datagram{Origin: previous, Destination: mesh.DroneID(0), Protocol: mesh.ProtocolCustody, Payload: late.appendTo(nil)}, delay)
+	}
+	s.requireSettled(repairTimeout, 2, s.drones[0], s.drones[2])
+}

@@ -138,7 +138,9 @@ func (r *replicator) applyState(c *Copy, origin mesh.Peer, received *state) {
 	c.isWaiting = c.isWaiting || received.flags&flagWaiting != 0
 	c.mayHaveOtherSet = c.mayHaveOtherSet || received.flags&flagOtherSet != 0
 	if received.flags&flagLeaving != 0 {
-		r.getPeer(origin.ID).leavingUntil = r.getNow() + confirmTimeout
+		if p := r.getPeer(origin.ID); p.Incarnation == 0 || p.Peer == origin { // the drain of an earlier incarnation has ended
+			p.leavingUntil = r.getNow() + confirmTimeout
+		}
 	}
 	if received.assignment.isAbove(c.assignment) {
 		r.adoptAssignment(c, origin.ID, received.assignment)
