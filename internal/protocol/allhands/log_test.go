@@ -368,3 +368,18 @@ func TestRevocationEmptiesALargeLogWithoutAFlood(t *testing.T) {
 	require.Zero(t, s.drones[0].GetEntryCount()+s.drones[1].GetEntryCount())
 	require.Less(t, s.sumCounter("all_hands_bytes")-previousBytes, uint64(5000), "a state for each entry takes 17,000 bytes")
 }
+
+func TestEntryThatFoundNoCapacityIsStoredSoonAfterTheLogEmpties(t *testing.T) {
+	for absence := 2 * time.Minute; absence < 3*time.Minute; absence += 20 * time.Second {
+		s := newLine(t, 2, 2, 16<<10)
+		s.Isolate(h(1))
+		var last *sentEntry
+		for last == nil || last.isStored() {
+			last = s.publishEntry(0, PriorityOrdinary, 1000, false)
+			s.Run(time.Second)
+		}
+		s.Run(absence)
+		s.Connect(h(1), d(1))
+		s.waitUntil(maxPollInterval/2, "storage", last.isStored)
+	}
+}

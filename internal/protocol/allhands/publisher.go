@@ -207,6 +207,9 @@ func (e *Endpoint) scheduleAttempt(p *publication, timeout time.Duration) {
 	if p.isPolled() {
 		timeout, limit = maxRetryInterval/2, maxPollInterval
 	}
+	if p.isPolled() && !p.isConfirmed {
+		limit /= 4 // no drone reports that it has capacity again, and the sender's later messages wait for this entry
+	}
 	e.timers.ScheduleAfter(&p.timer, e.config.Environment.ComputeBackoff(timeout, p.attemptCount, limit))
 }
 
