@@ -44,12 +44,20 @@ type Footprint struct {
 	Outline []thermal.Position `json:"outline"`
 }
 
+// getViewCamera returns the camera that gives the frame's resolution, which needs no position. It is never nil.
+func (f frameInfo) getViewCamera() *thermal.Camera {
+	if f.Camera.GetMaxViewWidth(f.getAspectRatio()) > 0 {
+		return f.Camera
+	}
+	return cmp.Or(f.UnlocatedCamera, &thermal.Camera{})
+}
+
 // getEffectiveWidth returns the pixels across the frame by which the person detector's limits count, or zero if it did not scan the frame.
 func (f frameInfo) getEffectiveWidth() float64 {
 	if f.Normalization == nil {
 		return 0
 	}
-	return f.Normalization.GetEffectiveWidth(float64(f.Width) / max(cmp.Or(f.Camera, &thermal.Camera{}).PictureZoom, 1))
+	return f.Normalization.GetEffectiveWidth(float64(f.Width) / max(f.getViewCamera().PictureZoom, 1))
 }
 
 // getResolution returns the meters per pixel at the farthest ground in view. It is infinite for a view of the horizon, and zero if it is unknown.
@@ -57,7 +65,7 @@ func (f frameInfo) getResolution() float64 {
 	if f.getEffectiveWidth() == 0 {
 		return 0
 	}
-	return cmp.Or(f.MapWidthM, f.Camera.GetMaxViewWidth(f.getAspectRatio())) / f.getEffectiveWidth()
+	return cmp.Or(f.MapWidthM, f.getViewCamera().GetMaxViewWidth(f.getAspectRatio())) / f.getEffectiveWidth()
 }
 
 // addResolutionWarnings returns frames with a warning on each that shows ground near or beyond the detector's limit.
@@ -65,7 +73,7 @@ func addResolutionWarnings(frames []frameInfo) []frameInfo {
 	frames = slices.Clone(frames)
 	for index, frame := range frames {
 		suffix := ""
-		if frame.MapWidthM == 0 && frame.Camera != nil && frame.Camera.FocalLength == 0 {
+		if frame.MapWidthM == 0 && frame.getViewCamera().FocalLength == 0 {
 			suffix = noLensSuffix
 		}
 		switch resolutionM := frame.getResolution(); {
@@ -78,11 +86,11 @@ func addResolutionWarnings(frames []frameInfo) []frameInfo {
 	return frames
 }
 
-// getCoarsestResolution returns Result.ResolutionM.
+// getCoarsestResolution returns Result.ResolutionM. Without a direction, a frame's resolution is only a lower bound, and counts as unknown.
 func getCoarsestResolution(frames []frameInfo) (coarsestM float64) {
 	for _, frame := range frames {
 		resolutionM := frame.getResolution()
-		if frame.Skipped == "" && (resolutionM == 0 || math.IsInf(resolutionM, 1)) {
+		if frame.Skipped == "" && (resolutionM == 0 || math.IsInf(resolutionM, 1) || frame.MapWidthM == 0 && frame.getViewCamera().Pose == nil) {
 			return 0
 		}
 		coarsestM = max(coarsestM, resolutionM)
@@ -97,7 +105,7 @@ func (f frameInfo) listFootprints(index int) []Footprint {
 		return nil
 	}
 	footprints, width := []Footprint{{index, QualityInconclusive, view}}, f.getEffectiveWidth()
-	if width == 0 || len(f.MissWarnings) > 0 || f.Camera.PositionErrorM > maxPositionErrorWidths*min(f.getResolution(), person.MaxResolutionM)*width {
+	if width == 0 || len(f.MissWarnings) > 0 || f.Camera.GetMaxPositionError() > maxPositionErrorWidths*min(f.getResolution(), person.MaxResolutionM)*width {
 		return footprints
 	}
 	for _, part := range []Footprint{

@@ -39,19 +39,20 @@ func TestVerdictAndQualityFollowTheGroundResolution(t *testing.T) {
 		verdict   Verdict
 		qualities []Quality
 	}{
-		"low":               {thermal.Camera{Pose: down, HeightM: 60, FocalLength: 1}, VerdictNobodyFound, []Quality{good}},
-		"near the limit":    {thermal.Camera{Pose: down, HeightM: 95, FocalLength: 1}, VerdictNobodyFound, []Quality{weak}},
-		"high":              {thermal.Camera{Pose: down, HeightM: 110, FocalLength: 1}, VerdictInconclusive, []Quality{inconclusive}},
-		"high, long lens":   {thermal.Camera{Pose: down, HeightM: 800, FocalLength: 12}, VerdictNobodyFound, []Quality{good}},
-		"high, zoomed":      {thermal.Camera{Pose: down, HeightM: 800, FocalLength: 12, PictureZoom: 8}, VerdictInconclusive, []Quality{inconclusive}},
-		"oblique":           {thermal.Camera{Pose: oblique, HeightM: 40, FocalLength: 1}, VerdictInconclusive, []Quality{inconclusive, weak, good}},
-		"horizon":           {thermal.Camera{Pose: &thermal.Pose{Pitch: -10}, HeightM: 5, FocalLength: 1}, VerdictInconclusive, []Quality{good}},
-		"high, no pose":     {thermal.Camera{HeightM: 800, FocalLength: 1}, VerdictInconclusive, nil},
-		"high, no lens":     {thermal.Camera{Pose: down, HeightM: 800}, VerdictInconclusive, nil},
-		"high by the laser": {thermal.Camera{FocalLength: 1, Target: &thermal.Target{DistanceM: 800}}, VerdictInconclusive, nil},
-		"no height":         {thermal.Camera{Pose: down, FocalLength: 1}, VerdictNobodyFound, nil},
-		"small error":       {thermal.Camera{Pose: down, HeightM: 60, FocalLength: 1, PositionErrorM: 10}, VerdictNobodyFound, []Quality{weak, good}},
-		"large error":       {thermal.Camera{Pose: down, HeightM: 60, FocalLength: 1, PositionErrorM: 500}, VerdictNobodyFound, []Quality{inconclusive}},
+		"low":                {thermal.Camera{Pose: down, HeightM: 60, FocalLength: 1}, VerdictNobodyFound, []Quality{good}},
+		"near the limit":     {thermal.Camera{Pose: down, HeightM: 95, FocalLength: 1}, VerdictNobodyFound, []Quality{weak}},
+		"high":               {thermal.Camera{Pose: down, HeightM: 110, FocalLength: 1}, VerdictInconclusive, []Quality{inconclusive}},
+		"high, long lens":    {thermal.Camera{Pose: down, HeightM: 800, FocalLength: 12}, VerdictNobodyFound, []Quality{good}},
+		"high, zoomed":       {thermal.Camera{Pose: down, HeightM: 800, FocalLength: 12, PictureZoom: 8}, VerdictInconclusive, []Quality{inconclusive}},
+		"oblique":            {thermal.Camera{Pose: oblique, HeightM: 40, FocalLength: 1}, VerdictInconclusive, []Quality{inconclusive, weak, good}},
+		"horizon":            {thermal.Camera{Pose: &thermal.Pose{Pitch: -10}, HeightM: 5, FocalLength: 1}, VerdictInconclusive, []Quality{good}},
+		"high, no pose":      {thermal.Camera{HeightM: 800, FocalLength: 1}, VerdictInconclusive, nil},
+		"high, no lens":      {thermal.Camera{Pose: down, HeightM: 800}, VerdictInconclusive, nil},
+		"high by the laser":  {thermal.Camera{FocalLength: 1, Target: &thermal.Target{DistanceM: 800}}, VerdictInconclusive, nil},
+		"no height":          {thermal.Camera{Pose: down, FocalLength: 1}, VerdictNobodyFound, nil},
+		"horizon, no height": {thermal.Camera{Pose: &thermal.Pose{Pitch: -10}, HeightM: -20, FocalLength: 1}, VerdictInconclusive, nil},
+		"small error":        {thermal.Camera{Pose: down, HeightM: 60, FocalLength: 1, PositionErrorM: 10}, VerdictNobodyFound, []Quality{weak, good}},
+		"large error":        {thermal.Camera{Pose: down, HeightM: 60, FocalLength: 1, PositionErrorM: 500}, VerdictNobodyFound, []Quality{inconclusive}},
 		"opposite pose": {
 			thermal.Camera{Pose: &thermal.Pose{Pitch: -55}, OtherPoses: []thermal.Pose{{Yaw: 180, Pitch: -55}}, HeightM: 30, FocalLength: 1}, VerdictNobodyFound, []Quality{inconclusive},
 		},
@@ -62,6 +63,40 @@ func TestVerdictAndQualityFollowTheGroundResolution(t *testing.T) {
 		require.Equal(t, test.qualities, listQualities(result.Footprints), name)
 		require.Equal(t, test.verdict == VerdictInconclusive || name == "near the limit", len(result.Warnings) > 0, name)
 	}
+}
+
+// scanWithProperties scans an empty scene whose XMP has the attributes in properties, and a lens of 40 mm.
+func scanWithProperties(t *testing.T, properties string, options PrepareOptions) Result {
+	packet := "http://ns.adobe.com/xap/1.0/\x00" + `<rdf:RDF><rdf:Description FocalLengthIn35mmFormat="40" ` + properties + `/></rdf:RDF>`
+	segment := append(binary.BigEndian.AppendUint16([]byte{0xff, 0xe1}, uint16(len(packet)+2)), packet...)
+	return scanPrepared(t, slices.Concat(sampledata.EmptyImage[:2], segment, sampledata.EmptyImage[2:]), options)
+}
+
+const positionProperties, nadirProperties = `GpsLatitude="1" GpsLongitude="2" `, `GimbalYawDegree="0" GimbalPitchDegree="-90" GimbalRollDegree="0" `
+
+func TestHeightLimitsAScanWithoutAPosition(t *testing.T) {
+	for _, options := range []PrepareOptions{{}, {IsSentWhole: true}, {Camera: &thermal.Camera{Position: cameraPosition}}} {
+		for properties, expected := range map[string]Verdict{
+			`RelativeAltitude="800"`:                                          VerdictInconclusive,
+			nadirProperties + `RelativeAltitude="800"`:                        VerdictInconclusive,
+			nadirProperties + `RelativeAltitude="60"`:                         VerdictNobodyFound,
+			positionProperties + `GpsStatus="Invalid" RelativeAltitude="800"`: VerdictInconclusive,
+		} {
+			require.Equal(t, expected, scanWithProperties(t, properties, options).Verdict, "%s %+v", properties, options)
+		}
+	}
+}
+
+func TestResolutionIsUnknownWithoutADirection(t *testing.T) {
+	require.Zero(t, scanWithProperties(t, positionProperties+`RelativeAltitude="60"`, PrepareOptions{}).ResolutionM)
+	require.InDelta(t, 0.08, scanWithProperties(t, nadirProperties+`RelativeAltitude="60"`, PrepareOptions{}).ResolutionM, 0.001)
+}
+
+func TestFrameWithUnverifiedSubtitlesSearchesNoGround(t *testing.T) {
+	properties := positionProperties + nadirProperties + `RelativeAltitude="60" `
+	require.Equal(t, []Quality{QualityGood}, listQualities(scanWithProperties(t, properties, PrepareOptions{}).Footprints))
+	unverified := scanWithProperties(t, properties+thermal.UnverifiedSubtitlesProperty+`="1"`, PrepareOptions{})
+	require.Equal(t, []Quality{QualityInconclusive}, listQualities(unverified.Footprints))
 }
 
 func TestFrameWithAMissWarningOrOfAnotherKindSearchesNoGround(t *testing.T) {

@@ -35,6 +35,8 @@ type frameInfo struct {
 	Normalization *person.Normalization `json:"normalization,omitempty"`
 	Camera        *thermal.Camera       `json:"camera,omitempty"`
 	MapWidthM     float64               `json:"map_width_m,omitempty"`
+	// UnlocatedCamera is the frame's thermal.Frame.UnlocatedCamera.
+	UnlocatedCamera *thermal.Camera `json:"unlocated_camera,omitempty"`
 	thermal.CaptureTime
 	// PixelChecksum is that of those pixels. It is zero for a skipped frame, and in the inputs of earlier releases.
 	PixelChecksum uint32 `json:"crc,omitempty"`
@@ -89,7 +91,7 @@ func (d Detector) visitFrames(ctx context.Context, file *thermal.File, skippedFr
 			return imageInfo{}, decodeErrors[0]
 		}
 		info.Width, info.Height, info.IsRaw, info.Camera = frame.Width, frame.Height, frame.IsRaw, frame.Camera
-		info.CaptureTime, info.MapWidthM = frame.CaptureTime, frame.MapWidthM
+		info.CaptureTime, info.MapWidthM, info.UnlocatedCamera = frame.CaptureTime, frame.MapWidthM, frame.UnlocatedCamera
 		if info.Skipped == "" {
 			info.PixelChecksum = updatePixelChecksum(0, frame.Pixels)
 		}

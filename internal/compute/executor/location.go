@@ -34,13 +34,14 @@ func (r *Result) AddWarning(warning string) {
 	}
 }
 
-// applyCapture adds what options know beyond the file. unlocated is the frame's thermal.Frame.UnlocatedCamera.
-func (f *frameInfo) applyCapture(options PrepareOptions, unlocated *thermal.Camera) {
+// applyCapture adds what options know beyond the file.
+func (f *frameInfo) applyCapture(options PrepareOptions) {
 	if f.Camera == nil && options.PositionWarning != "" {
 		f.Notes = append(f.Notes, options.PositionWarning)
 	}
-	if supplied := options.Camera; unlocated != nil && supplied != nil && supplied.HeightM != 0 { // one without a height is approximate
-		f.Camera = new(*unlocated)
+	unlocated, supplied := f.UnlocatedCamera, options.Camera
+	if unlocated != nil && unlocated.Pose != nil && supplied != nil && supplied.HeightM != 0 { // one without a height is approximate
+		f.Camera, f.UnlocatedCamera = new(*unlocated), nil
 		f.Camera.Position, f.Camera.PositionErrorM = supplied.Position, supplied.PositionErrorM
 		f.Camera.Unverified = slices.Concat(unlocated.Unverified, supplied.Unverified)
 	}

@@ -146,14 +146,12 @@ func (d Detector) prepareStream(ctx context.Context, data []byte, options Prepar
 	}
 	defer release()
 	var sources []*rowstream.Source
-	var unlocatedCameras []*thermal.Camera
 	remainingBytes := min(len(data)+file.GetPixelCount()/pixelsPerUploadedByte+maxHeaderBytes, job.MaxInputBytes)
 	if options.hasCapture() { // only a row stream has metadata
 		remainingBytes = job.MaxInputBytes
 	}
 	image, err := d.visitFrames(ctx, file, options.SkippedFrames, func(frame *thermal.Frame, _ frameInfo) (err error) {
 		source := frame.Source
-		unlocatedCameras = append(unlocatedCameras, frame.UnlocatedCamera)
 		switch {
 		case options.IsSentWhole && (source == nil || len(source.Data) != len(data) || len(file.Pages) > 1):
 			return errStreamTooLarge
@@ -173,7 +171,7 @@ func (d Detector) prepareStream(ctx context.Context, data []byte, options Prepar
 		return Prepared{}, err
 	}
 	for index := range image.Frames {
-		image.Frames[index].applyCapture(options, unlocatedCameras[index])
+		image.Frames[index].applyCapture(options)
 	}
 	prepared, err = encodeStream(len(data), image, sources)
 	if len(prepared.Input) > job.MaxInputBytes {

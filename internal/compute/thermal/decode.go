@@ -35,7 +35,7 @@ type Frame struct {
 	Camera *Camera
 	// MapWidthM is the distance on the ground across a map, or zero for a camera's own frame.
 	MapWidthM float64
-	// UnlocatedCamera is set instead of Camera if the file has the camera's angles but no position.
+	// UnlocatedCamera is set instead of Camera if the file has the camera's angles or height but no position.
 	UnlocatedCamera *Camera
 	// HasAmbiguousPosition is set if Camera is nil because the file's coordinates lack their hemispheres.
 	HasAmbiguousPosition bool

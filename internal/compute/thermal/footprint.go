@@ -57,16 +57,19 @@ func (c *Camera) GetFootprint(aspectRatio float64, visibility Visibility) (outli
 }
 
 // GetMaxViewWidth returns the distance that the frame's width spans at the farthest ground in view. It is infinite for a view of the
-// horizon, and zero if c, which may be nil, has no height. An unknown lens counts as the widest, and an unknown direction as straight down.
+// horizon, and otherwise zero if c, which may be nil, has no height. An unknown lens counts as the widest, and an unknown direction as straight down.
 func (c *Camera) GetMaxViewWidth(aspectRatio float64) (widthM float64) {
-	if c == nil || c.getMaxHeight() <= 0 {
+	if c == nil {
 		return 0
 	}
 	assumed := *c
 	assumed.Pose, assumed.FocalLength = cmp.Or(c.Pose, &Pose{Pitch: -90}), cmp.Or(c.FocalLength, wideFocalLength)
 	for _, view := range assumed.listViews() {
 		for _, corner := range view.listCorners(aspectRatio) {
-			widthM = max(widthM, c.getMaxHeight()/max(corner.down, 0))
+			if corner.down <= 0 {
+				return math.Inf(1)
+			}
+			widthM = max(widthM, c.getMaxHeight()/corner.down)
 		}
 	}
 	return widthM

@@ -195,7 +195,7 @@ func (m *metadata) describeFrame(frame *Frame) {
 		exposureTime, _ := time.Parse(exifTimeLayout, m.values["DateTimeOriginal"]) // an error gives the zero time
 		camera.checkFixTime(m.gpsTime, exposureTime)
 		camera.checkTarget()
-	case camera.Pose != nil:
+	case camera.Pose != nil || camera.HeightM > 0:
 		frame.UnlocatedCamera = camera
 	}
 }

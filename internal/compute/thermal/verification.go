@@ -22,7 +22,7 @@ const (
 	reasonHeading   = "the gimbal's yaw differs from the aircraft's heading, so the camera was turned or its compass is off"
 	reasonLaser     = "the laser's target is not where the camera's position and angles put it"
 	reasonFixAge    = "the time of the file's GPS fix differs from that of the exposure"
-	reasonSubtitles = "no start time shows that the .SRT file is of this recording; if it is of another, the position is wrong by any distance"
+	reasonSubtitles = "the times of the .SRT file do not show that it is of this recording; if it is of another, the position is wrong by any distance"
 	reasonSources   = "the file's position differs from the autopilot's at the time of the file"
 )
 
@@ -67,6 +67,14 @@ func (c *Camera) CheckHeading(headingDegrees float64) {
 
 // SetGPSAccuracy sets c.PositionErrorM from a receiver's estimate of one standard deviation.
 func (c *Camera) SetGPSAccuracy(accuracyM float64) { c.PositionErrorM = max(0, 2*accuracyM-gpsErrorM) }
+
+// GetMaxPositionError returns c.PositionErrorM, or infinity if the position may be that of another recording.
+func (c *Camera) GetMaxPositionError() (errorM float64) {
+	if slices.Contains(c.Unverified, reasonSubtitles) {
+		return math.Inf(1)
+	}
+	return c.PositionErrorM
+}
 
 // addPositionError records that two inputs disagree by errorM.
 func (c *Camera) addPositionError(errorM float64, reason string) {

@@ -83,17 +83,18 @@ func (s Sidecar) ReadUsable(ctx context.Context, clipPath string) ([]byte, error
 	return content, nil
 }
 
-// matchCues is the one rule for sidecar files. Cues match a clip if they start at its creation time. Those that state no
-// time match if they last as long as the clip, which does not verify them. No name or modification time counts, because flights reuse names.
+// matchCues is the one rule for sidecar files. Cues match a clip if they start at its creation time, or state no time and last
+// as long as the clip. Only both verify them, since one start time in 90 matches in some time zone.
+// No name or modification time counts, because flights reuse names.
 func (s Sidecar) matchCues(cues telemetry, clip clipInfo) (isVerified bool, _ error) {
 	startedAt := cues.getStartTime()
-	zoneOffset := startedAt.Sub(clip.createdAt).Abs()
+	zoneOffset, isComplete := startedAt.Sub(clip.createdAt).Abs(), !exceedsDuration(clip.duration, cues[len(cues)-1].end)
 	switch {
 	case cues.isLongerThan(clip.duration):
 		return false, errLongSidecar
 	case !startedAt.IsZero() && zoneOffset <= maxZoneOffset+maxStartDifference && (zoneOffset-zoneOffset.Round(zoneOffsetStep)).Abs() <= maxStartDifference:
-		return true, nil
-	case s.IsChosen, startedAt.IsZero() && !exceedsDuration(clip.duration, cues[len(cues)-1].end):
+		return isComplete, nil
+	case s.IsChosen, startedAt.IsZero() && isComplete:
 		return false, nil
 	}
 	return false, errUnmatchedSidecar

@@ -24,7 +24,7 @@ func TestSidecarIsUsedIfItMatchesOrIsChosen(t *testing.T) {
 		isChosen     bool
 		expected     string
 	}{
-		{ownTime, timed, false, verified}, {ownTime, timed[:len(timed)/3], false, verified}, {ownTime, timed, true, verified},
+		{ownTime, timed, false, verified}, {ownTime, timed[:len(timed)/3], false, unverified}, {ownTime, timed, true, verified},
 		{otherTime, timed, false, ignored}, {"2024-05-07T00:00:00Z", timed, false, ignored}, {"", timed, false, ignored},
 		{otherTime, timed, true, unverified}, {"", timed, true, unverified},
 		{"", untimed, false, unverified}, {"", untimed[:len(untimed)/3], false, ignored},
