@@ -29,8 +29,8 @@ var (
 	timestampPattern = regexp.MustCompile(`frame:(\d+) +pts:(\S+) +pts_time:\S+\s*$`)
 	levelPattern     = regexp.MustCompile(`\[(info|warning|error|fatal|panic)\] `)
 	trackPattern     = regexp.MustCompile(`^\[info\] +Stream #0:\d+\S*: Video: `)
-	// damageWarningPattern matches the warnings that mean a concealed or skipped part of a frame.
-	damageWarningPattern = regexp.MustCompile(`corrupt decoded frame|Error parsing NAL unit|undecodable NALU`)
+	// damageWarningPattern matches the warnings that mean a concealed, skipped or lost part of a frame.
+	damageWarningPattern = regexp.MustCompile(`corrupt decoded frame|Error parsing NAL unit|undecodable NALU|RTP: missed`)
 )
 
 // sample is a decoded frame.

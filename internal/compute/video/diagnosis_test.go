@@ -41,3 +41,16 @@ func TestErrorsOfAVideoSayWhatToDo(t *testing.T) {
 		require.ErrorContains(t, err, "the camera does not answer")
 	}
 }
+
+// The decoder reports no error if every packet of a frame is lost, although the later frames then lack its changes.
+func TestFrameThatUDPLosesIsAGap(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	var reasons []string
+	reader := Reader{Source: samplevideo.ServeRTSPOverUDP(t, 23), OnFrame: func(Frame) {}, OnGap: func(gap Gap) {
+		reasons = append(reasons, gap.Reason)
+		cancel()
+	}}
+	_, _ = reader.ReadFrames(ctx) // a stream always ends with an error
+	require.Contains(t, reasons, reasonDamaged)
+}

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/textproto"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -38,12 +39,14 @@ func ServeMJPEG(tb testing.TB, frames ...[]byte) string {
 func ServeRTSP(tb testing.TB) string { return ServeRTSPAtRate(tb, 1) }
 
 // ServeRTSPAtRate is ServeRTSP over a link that delivers rate seconds of the stream each second.
-func ServeRTSPAtRate(tb testing.TB, rate float64) string { return serveRTSP(tb, rate, false) }
+func ServeRTSPAtRate(tb testing.TB, rate float64) string { return serveRTSP(tb, rate, false, nil) }
 
-// ServeRTSPOverUDP is ServeRTSP for a camera that refuses RTP over TCP.
-func ServeRTSPOverUDP(tb testing.TB) string { return serveRTSP(tb, 1, true) }
+// ServeRTSPOverUDP is ServeRTSP for a camera that refuses RTP over TCP. The link loses every packet of the frames with lostIndexes.
+func ServeRTSPOverUDP(tb testing.TB, lostIndexes ...int) string {
+	return serveRTSP(tb, 1, true, lostIndexes)
+}
 
-func serveRTSP(tb testing.TB, rate float64, isUDPOnly bool) string {
+func serveRTSP(tb testing.TB, rate float64, isUDPOnly bool, lostIndexes []int) string {
 	packets, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(tb, err)
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
@@ -64,7 +67,7 @@ func serveRTSP(tb testing.TB, rate float64, isUDPOnly bool) string {
 			return
 		}
 		if clientPort, err := answerUntilPlay(connection, isUDPOnly); err == nil && assert.NoError(tb, encoder.Start()) {
-			relayPackets(packets, connection, clientPort)
+			relayPackets(packets, connection, clientPort, lostIndexes)
 			_ = encoder.Wait() // the end of the test kills it
 		}
 		assert.NoError(tb, connection.Close())
@@ -103,9 +106,14 @@ func answerUntilPlay(connection net.Conn, isUDPOnly bool) (clientPort int, _ err
 }
 
 // relayPackets sends RTP packets to clientPort, or without one interleaves them as in RFC 2326, section 10.12.
-func relayPackets(packets *net.UDPConn, connection net.Conn, clientPort int) {
-	for buffer := make([]byte, 2048); ; {
+func relayPackets(packets *net.UDPConn, connection net.Conn, clientPort int, lostIndexes []int) {
+	for buffer, frameIndex := make([]byte, 2048), 0; ; {
 		length, err := packets.Read(buffer)
+		isLost := slices.Contains(lostIndexes, frameIndex)
+		frameIndex += int(buffer[1] >> 7) // the marker bit ends a frame
+		if err == nil && isLost {
+			continue
+		}
 		if err == nil && clientPort != 0 {
 			_, err = packets.WriteToUDP(buffer[:length], &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: clientPort})
 		} else if err == nil {
