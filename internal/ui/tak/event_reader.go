@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"encoding/xml"
 	"errors"
-	"fmt"
 	"io"
 	"regexp"
 	"strings"
@@ -42,9 +41,8 @@ func (r *eventReader) decodeEvent() (*event, error) {
 	for charset := encoding.Nop; ; {
 		declaration, err := r.readDeclaration()
 		if err == nil && declaration != "" {
-			if charset, err = findCharset(declaration); err == nil {
-				continue
-			}
+			charset = findCharset(declaration)
+			continue
 		}
 		if err != nil {
 			return nil, err
@@ -104,16 +102,18 @@ func (r *eventReader) readDeclaration() (string, error) {
 
 // findCharset returns the encoding that declaration names, or encoding.Nop for UTF-8. A declaration that was
 // readable as ASCII is not in UTF-16, although serializers that write to a string say so.
-func findCharset(declaration string) (encoding.Encoding, error) {
+// An unknown name counts as UTF-8, which reads every ASCII event and refuses most others.
+func findCharset(declaration string) encoding.Encoding {
 	match := encodingPattern.FindStringSubmatch(declaration)
 	if match == nil || strings.HasPrefix(strings.ToLower(match[1]), "utf") {
-		return encoding.Nop, nil
+		return encoding.Nop
 	}
-	charset, err := htmlindex.Get(match[1])
-	if err != nil {
-		return nil, fmt.Errorf("XML declaration has the unknown encoding %q; expected one such as UTF-8", match[1])
+	for _, name := range []string{match[1], strings.NewReplacer("-", "", "_", "").Replace(match[1])} {
+		if charset, err := htmlindex.Get(name); err == nil {
+			return charset
+		}
 	}
-	return charset, nil
+	return encoding.Nop
 }
 
 // byteSource returns one byte for each Read, so that a transcoder consumes nothing of the next event.

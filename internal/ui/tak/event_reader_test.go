@@ -17,6 +17,8 @@ func TestEachEventOfAStreamHasItsOwnDeclaration(t *testing.T) {
 		{`<?xml version="1.0" encoding="utf-16"?>`, "José"},
 		{`<?xml version="1.0" encoding="US-ASCII"?><?xml-stylesheet href="a"?>`, "Jos&#233;"},
 		{`<?xml version="1.0" encoding="latin1"?><auth/>`, "José"},
+		{`<?xml version='1.0' encoding='latin-1'?>`, "Jos\xe9"}, // Python writes the name that its caller gave
+		{`<?xml version='1.0' encoding='cp65001'?>`, "José"},
 		{`<?xml version="1.0" encoding="GBK"?>`, "Jos\xa8\xa6"},
 	}
 	var stream strings.Builder
@@ -31,6 +33,6 @@ func TestEachEventOfAStreamHasItsOwnDeclaration(t *testing.T) {
 	}
 	_, err := reader.readEvent()
 	require.Equal(t, io.EOF, err)
-	_, err = newEventReader(strings.NewReader(`<?xml version="1.0" encoding="morse"?><event/>`)).readEvent()
-	require.ErrorContains(t, err, `unknown encoding "morse"`)
+	_, err = newEventReader(strings.NewReader("<?xml version='1.0' encoding='morse'?><event uid='Jos\xe9'/>")).readEvent()
+	require.ErrorContains(t, err, "invalid UTF-8")
 }
