@@ -129,17 +129,17 @@ func appendGuests(guests []guest, older ...guest) []guest {
 	return guests
 }
 
-// ListGuests returns the latest outsiders who have written to team within channelSenderWindow of the newest such
-// message, newest first. It omits the user and revoked handhelds.
+// ListGuests returns the latest outsiders who have written to team within channelSenderWindow, newest first.
+// It omits the user and revoked handhelds.
 func (u User) ListGuests(ctx context.Context, team string) ([]roster.Contact, error) {
 	if err := u.Guests.indexInbox(ctx); err != nil {
 		return nil, err
 	}
 	return callOnLoop(ctx, u.service, func() (contacts []roster.Contact, _ error) {
-		guests := u.Guests.byTeam[identity.FoldCallsign(team)]
-		for _, known := range guests {
+		now := u.member.Environment.Clock.WallTime()
+		for _, known := range u.Guests.byTeam[identity.FoldCallsign(team)] {
 			contact := u.GetRoster().GetPhone(known.Handheld, known.Callsign)
-			if guests[0].ReceivedAt.Sub(known.ReceivedAt) < channelSenderWindow && !contact.IsRevoked && contact != u.GetContact() && !contact.ID.IsCamera() {
+			if now.Sub(known.ReceivedAt) < channelSenderWindow && !contact.IsRevoked && contact != u.GetContact() && !contact.ID.IsCamera() {
 				contacts = append(contacts, contact)
 			}
 		}

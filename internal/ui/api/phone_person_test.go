@@ -15,6 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/testbed/live/inprocess"
 )
 
@@ -145,5 +147,27 @@ func TestReducedPhotoNamesItsOriginalSizeAlsoWhenForwarded(t *testing.T) {
 		received := decodeResponse[client.InboxPage](t, f.sendRequest("GET", "/v1/handhelds/"+hop[0]+"/inbox?tail=1", ""), http.StatusOK).Deliveries[0]
 		require.Equal(t, []string{"image/jpeg", "1500x200"}, []string{received.ContentType, received.OriginalSize})
 		deliverContent(t, f.Connect(hop[0]), hop[1], received.Content)
+	}
+}
+
+// offsetClock is a clock whose time of day is ahead by offset.
+type offsetClock struct {
+	mesh.Clock
+	offset time.Duration
+}
+
+func (c offsetClock) WallTime() time.Time { return c.Clock.WallTime().Add(c.offset) }
+
+func TestGuestStopsGettingATeamsMessagesAfterTwelveHours(t *testing.T) {
+	f := newFixture(t, inprocess.Options{})
+	deliverContent(t, f.Connect(inprocess.Bravo1), "team:Alpha", client.Content{Text: "May I go in?"})
+	for offset, expectedCount := range map[time.Duration]int{11 * time.Hour: 1, 13 * time.Hour: 0} {
+		f.Options.Adapt = func(member *service.Member) {
+			environment := *member.Environment
+			environment.Clock = offsetClock{environment.Clock, offset}
+			member.Environment = &environment
+		}
+		f.Restart()
+		require.Len(t, decodeResponse[client.Roster](t, f.sendRequest("GET", own+"/guests?team=alpha", ""), http.StatusOK).Contacts, expectedCount, offset)
 	}
 }
