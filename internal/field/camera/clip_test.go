@@ -125,6 +125,9 @@ func TestSidecarOfTheNextRecordingDoesNotPlaceAScannedVideo(t *testing.T) {
 	c.writeFile("a.SRT", samplevideo.FormatTelemetry(), flightStart)
 	require.NoError(t, c.finishAttempts())
 	c.requests = nil
+	c.writeFile("a.SRT", telemetry[:10], flightStart.Add(time.Minute))
+	require.NoError(t, c.finishAttempts(), "a file without a position is no telemetry")
+	require.Empty(t, c.requests)
 	for _, sizeBytes := range []int{len(telemetry) / 2, len(telemetry)} {
 		c.writeFile("a.SRT", telemetry[:sizeBytes], flightStart.Add(time.Minute))
 		for range 2 {

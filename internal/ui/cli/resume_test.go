@@ -105,6 +105,36 @@ func TestBatchHasExactlyTheImagesOfItsCommand(t *testing.T) {
 	}
 }
 
+func TestWithdrawalCoversTheFilesThatEarlierCommandsHaveScanned(t *testing.T) {
+	swarm, _ := startSwarm(t)
+	card := t.TempDir()
+	replaceCard(t, card, "single.jpg", "truncated.jpg", "removed.jpg")
+	require.NoError(t, os.WriteFile(filepath.Join(card, "a.mp4"), samplevideo.EncodeFlight(t, "person.jpg"), 0o600))
+	for _, name := range []string{"single.jpg", "a.mp4"} {
+		submitAndReadErrors(t, filepath.Join(card, name))
+	}
+	truncatedPath := filepath.Join(card, "truncated.jpg")
+	require.NoError(t, os.Truncate(truncatedPath, 100))
+	_, err := submitCard(t, card)
+	require.Error(t, err)
+	require.NoError(t, errors.Join(os.WriteFile(truncatedPath, sampledata.PersonImage, 0o600), os.Remove(filepath.Join(card, "removed.jpg"))))
+	earlierCount := len(listJobs(t, swarm))
+	label := regexp.MustCompile(`form the batch "(.*)"`).FindStringSubmatch(submitAndReadErrors(t, card))[1]
+	require.Len(t, listJobs(t, swarm), earlierCount+1, "only the completed file is new")
+
+	swarm.Restart()
+	t.Setenv("SWARMNET_API", swarm.Endpoint.URL)
+	runCommand(t, 0, "withdraw", label)
+	isWithdrawn := map[string]bool{}
+	for _, job := range listJobs(t, swarm) {
+		if name, _, _ := strings.Cut(job.Name, "#"); job.Finding == client.FindingPeople {
+			require.Equal(t, name != "removed.jpg", job.IsReportWithdrawn, job.Name)
+			isWithdrawn[name] = job.IsReportWithdrawn
+		}
+	}
+	require.Len(t, isWithdrawn, 4)
+}
+
 func TestIncompleteFilesJoinNoCards(t *testing.T) {
 	header := strings.Repeat("h", 64<<10)
 	for name, cards := range map[string][]map[string]string{
