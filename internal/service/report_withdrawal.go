@@ -42,7 +42,16 @@ func (u User) WithdrawReport(ctx context.Context, id string) (Job, error) {
 // from sending one. It returns the number of those jobs. The retries of its refused and failed jobs send none either.
 // After an error, the call can be repeated.
 func (u User) WithdrawBatch(ctx context.Context, batch string) (int, error) {
-	jobCount, withdrawnCount, err := u.withdrawJobs(ctx, batch, func(Job) bool { return true })
+	return u.withdrawSelected(ctx, batch, func(Job) bool { return true })
+}
+
+// WithdrawUnsharedJobs is WithdrawBatch without the jobs that an earlier batch has started, whose findings are listed under that one.
+func (u User) WithdrawUnsharedJobs(ctx context.Context, batch string) (int, error) {
+	return u.withdrawSelected(ctx, batch, func(current Job) bool { return current.Batch == batch })
+}
+
+func (u User) withdrawSelected(ctx context.Context, batch string, isSelected func(Job) bool) (int, error) {
+	jobCount, withdrawnCount, err := u.withdrawJobs(ctx, batch, isSelected)
 	if err == nil && jobCount == 0 {
 		return 0, fmt.Errorf("batch %q %w among the jobs of %s", batch, ErrNotFound, u.GetContact().Callsign)
 	}
@@ -50,7 +59,9 @@ func (u User) WithdrawBatch(ctx context.Context, batch string) (int, error) {
 		return withdrawnCount, err
 	}
 	// A retry may have begun after the listing, and before the withdrawal of its job was recorded.
-	_, retryCount, err := u.withdrawJobs(ctx, batch, func(current Job) bool { return current.RetryOf != "" && !current.IsReportWithdrawn })
+	_, retryCount, err := u.withdrawJobs(ctx, batch, func(current Job) bool {
+		return isSelected(current) && current.RetryOf != "" && !current.IsReportWithdrawn
+	})
 	return withdrawnCount + retryCount, err
 }
 

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -19,6 +20,9 @@ import (
 	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/ui/httpserver"
 )
+
+// frameSourcePattern matches video.Frame.FormatSource. Reports with one source are one sighting, so a camera's name must not pass.
+var frameSourcePattern = regexp.MustCompile(`^[0-9a-f]{64}/-?\d+/[0-9a-f]{16,}$`)
 
 func (s *Server) submitJob(e *exchange) error {
 	request := service.JobRequest{
@@ -33,6 +37,9 @@ func (s *Server) submitJob(e *exchange) error {
 			Name: e.parseString("name"), Batch: e.parseString("batch"), Source: e.parseString("source"),
 			RetryOf: e.parseString("retry_of"), ShouldReport: e.parseBool("report", true),
 		},
+	}
+	if request.Source != "" && !frameSourcePattern.MatchString(request.Source) {
+		e.rejectParameter("source", request.Source, "a video's SHA-256, a frame's offset in milliseconds and a digest of its pixels, separated by slashes")
 	}
 	awaitJob, wait := e.parseJobWait()
 	if err := e.checkParameters(); err != nil {
@@ -191,7 +198,10 @@ func withdrawReport(e *exchange) error {
 }
 
 func (s *Server) withdrawBatch(e *exchange) error {
-	batch := e.parseString("batch")
+	batch, withdraw := e.parseString("batch"), e.user.WithdrawBatch
+	if !e.parseBool("shared", true) {
+		withdraw = e.user.WithdrawUnsharedJobs
+	}
 	if batch == "" {
 		e.rejectParameter("batch", batch, "the label of the jobs")
 	}
@@ -199,7 +209,7 @@ func (s *Server) withdrawBatch(e *exchange) error {
 		return err
 	}
 	videoCount, videoErr := s.videos[e.user.Handheld].SuppressReports(e.user, batch)
-	withdrawnCount, err := e.user.WithdrawBatch(e.request.Context(), batch)
+	withdrawnCount, err := withdraw(e.request.Context(), batch)
 	if errors.Is(err, service.ErrNotFound) && videoCount > 0 { // they wait for a decoder, and have no job yet
 		err = nil
 	}

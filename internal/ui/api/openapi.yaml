@@ -147,7 +147,7 @@ paths:
         - {name: kind, in: query, schema: {type: string, maxLength: 64, default: person}, description: "person, hotspot, or a kind that the operator configured."}
         - {name: name, in: query, schema: {type: string, maxLength: 255}, description: "The image's name, for listings and its survivor report. A named job gets its preview at once."}
         - {$ref: "#/components/parameters/batch"}
-        - {name: source, in: query, schema: {type: string, maxLength: 255}, description: "Identifies the content in place of the input's digest. Reports with one source are one sighting. That of a video's frame starts with the video's SHA-256."}
+        - {name: source, in: query, schema: {type: string, maxLength: 255}, description: "Identifies a video's frame in place of the input's digest, as VIDEO_SHA256/OFFSET_MS/PIXEL_DIGEST with digests in hexadecimal. Reports with one source are one sighting."}
         - name: retry_of
           in: query
           schema: {type: string}
@@ -222,7 +222,9 @@ paths:
       operationId: withdrawBatch
       summary: Withdraw the survivor reports of the caller's jobs with a batch label
       description: Its unfinished jobs will send no report. Repeating it has no further effect.
-      parameters: [{name: batch, in: query, required: true, schema: {type: string}}]
+      parameters:
+        - {name: batch, in: query, required: true, schema: {type: string}}
+        - {name: shared, in: query, schema: {type: boolean, default: true}, description: Whether to include the jobs that an earlier batch has started and this one has repeated.}
       responses:
         "200":
           description: The number of jobs whose report is withdrawn.
@@ -434,7 +436,7 @@ paths:
     get:
       operationId: listGuests
       summary: List the last ten outsiders who wrote to a team, newest first
-      description: It looks back 12 hours from the newest such message.
+      description: It looks back 12 hours.
       parameters:
         - {name: team, in: query, required: true, schema: {type: string}}
       responses:

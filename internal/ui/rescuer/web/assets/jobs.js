@@ -65,7 +65,7 @@ export function showJob(job, supersededID) {
 }
 
 /** @param {string} batch */
-const getWithdrawalPath = (batch) => `${state.basePath}/jobs/withdraw?${formatQuery({ batch })}`;
+const getWithdrawalPath = (batch) => `${state.basePath}/jobs/withdraw?${formatQuery({ batch })}&shared=false`; // a shared job's finding is on another batch's card
 /** Withdraws what has reached the handheld since the batch was withdrawn. @param {string} batch the label of the jobs */
 export const repeatWithdrawal = (batch) => postUntilAnswered(getWithdrawalPath(batch), createKey(), undefined);
 
