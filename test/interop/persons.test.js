@@ -118,6 +118,13 @@ test("shows a voice clip, a document and a text that is no UTF-8, and saves thei
   assert.deepEqual(readFileSync(await download.path()), bytes);
 });
 
+test("offers a picture that browsers cannot show as a file", async () => {
+  for (const type of ["image/heic", "image/tiff"]) await swarm.deliverMessage("h16", { to: ["h15"], content_type: type, bytes: "AAEC" });
+  const page = await openRescuerPage(swarm, "h15");
+  await openConversation(page, "h16");
+  for (const type of ["image/heic", "image/tiff"]) await expectText(page.locator("#message-list"), `File (${type}, 1 kB)`);
+});
+
 test("tells both ends that a picture was reduced", async () => {
   const [sender, recipient] = [await openRescuerPage(swarm, "h10"), await openRescuerPage(swarm, "h11")];
   const plan = await sender.evaluate(() => Object.assign(document.createElement("canvas"), { width: 4960, height: 3508 }).toDataURL().split(",")[1]);

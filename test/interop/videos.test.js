@@ -46,3 +46,15 @@ test("says why a video was not scanned", async () => {
   await page.reload();
   await expectText(page, "The page was closed during the upload");
 });
+
+test("shows no sightings of a video whose reports are withdrawn, also in another browser", async () => {
+  const page = await openRescuerPage(swarm, "h4");
+  await page.setInputFiles("#scan-files", createFile("false-alarm.mkv", encodeClip("format=yuv420p")));
+  await page.locator(".card.video .picture.crop").waitFor();
+  const { videos: [{ batch }] } = await swarm.request("/v1/handhelds/h4/videos");
+  await swarm.request(`/v1/handhelds/h4/jobs/withdraw?batch=${encodeURIComponent(batch)}`, undefined, "POST");
+  for (const card of [page, await openRescuerPage(swarm, "h4")].map((opened) => opened.locator(".card.video"))) {
+    await expectText(card, "Video: its reports are withdrawn");
+    assert.equal(await card.locator(".picture.crop").count(), 0);
+  }
+});

@@ -104,8 +104,7 @@ interface Incident extends Sender, Handling {
   name?: string;
   text?: string;
   latest_text?: string;
-  fields?: Record<string, string>;
-  patients?: Record<string, string>[];
+  marker?: { fields?: Record<string, string>; patients?: Record<string, string>[] };
   detection_count?: number;
   probability?: number;
   warnings?: string[];

@@ -85,4 +85,4 @@ followInbox((deliveries) => {
   rewindFindingAlarm(cursor);
 });
 saveFirstCursor();
-[lookupPoller, createEndingPoller("mayday"), createEndingPoller("survivor")].forEach((poller) => poller.start());
+[lookupPoller, createEndingPoller("mayday"), createEndingPoller("survivor", ({ assignee, verdict }) => assignee || verdict === "person")].forEach((poller) => poller.start());

@@ -90,7 +90,7 @@ function renderPinned() {
   const { pinned = [], omitted_message_count: omittedCount = 0, likely_cursor: likelyCursor = 0, likely_count: likelyCount = 0 } = swarm.view ?? {};
   const [unacknowledged, handled] = [pinned.filter(({ status }) => status === "new"), pinned.filter(({ status }) => status !== "new")];
   const [maydays, messages] = ["mayday", "message"].map((selected) => unacknowledged.filter(({ kind }) => kind === selected));
-  const endings = [...listEndings("mayday"), ...listEndings("survivor").filter(({ assignee, verdict }) => assignee || verdict === "person")];
+  const endings = [...listEndings("mayday"), ...listEndings("survivor")];
   getElement("pinned").classList.toggle("burst", pinned.length >= BURST_COUNT);
   render(getElement("pinned"),
     createGroup("new-maydays", formatCount(maydays.length, "new mayday"), maydays.map(createIncidentCard), createSilenceButton(maydays)),

@@ -20,6 +20,8 @@ import { loadValue, saveValue } from "./storage.js";
 const MAX_SEEN_IDS = 6000;
 // This many unseen maydays, or ends of maydays, share one banner and one tap.
 const BURST_COUNT = 3;
+// The alerts hold at most this many ended maydays.
+const MAX_ENDED_COUNT = 20;
 const NO_IDS = /** @type {string[]} */ ([]);
 // The alerts view keeps this many answers after they were seen.
 const KEPT_ANSWER_COUNT = 20;
@@ -134,10 +136,11 @@ function listNotices() {
   const answers = (log.alerts?.answered ?? []).filter((incident) => !isOutdatedAnswer(incident)).map(describeAnswer).filter(isUnseen)
     .sort((a, b) => Number(a.isMinor ?? false) - Number(b.isMinor ?? false));
   const unseenMaydays = maydays.filter(isUnseen);
+  const endSuffix = (log.alerts?.maydays ?? []).filter((incident) => !isOpen(incident)).length >= MAX_ENDED_COUNT ? " or more" : "";
   return {
     maydays: [...mergeBurst(unseenMaydays, (count) => ({ title: `${count} new MAYDAYS`, text: `Nearest: ${unseenMaydays[0].title}` })), ...maydays.filter((notice) => !isUnseen(notice))],
     others: [listCancellationNotices().filter(isUnseen), urgent, answers],
-    minor: [listFindingNotices(), listWithdrawalNotices(), mergeBurst(ends.filter(isUnseen), (count) => ({ title: `${count} maydays have ended` }))],
+    minor: [listFindingNotices(), listWithdrawalNotices(), mergeBurst(ends.filter(isUnseen), (count) => ({ title: `${count}${endSuffix} maydays have ended` }))],
   };
 }
 

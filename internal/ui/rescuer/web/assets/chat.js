@@ -24,6 +24,8 @@ const RETRY_DELAY_MS = 1000;
 const END_TOLERANCE_PIXELS = 60;
 // A message counts as read once the screen shows all of it, or this much.
 const READABLE_HEIGHT_PIXELS = 80;
+// Every browser decodes these. Any other picture, such as HEIC or TIFF, is offered as a file.
+const DISPLAYABLE_TYPE = /^image\/(jpe?g|png|gif|webp|bmp|svg)/i;
 
 let query = "";
 // The conversation that was just opened, until it has scrolled to its latest unread urgent message.
@@ -109,7 +111,7 @@ function createPhoto({ bytes = "", content_type, attachment }) {
 
 /** @param {Delivery | Message} message @param {string} author */
 function createContent(message, author) {
-  if (!isPhoto(message)) return message.text === undefined ? createFile(message) : createNode("p.text", {}, message.text);
+  if (!isPhoto(message) || message.bytes && !DISPLAYABLE_TYPE.test(message.content_type ?? "")) return message.text === undefined ? createFile(message) : createNode("p.text", {}, message.text);
   return [
     createPictureButton("photo", createPhoto(message), `Photo from ${author}`),
     message.original_size && createNode("p.muted", {}, `Reduced from ${message.original_size.replace("x", "×")} pixels. Small details may be lost.`),

@@ -43,13 +43,14 @@ export function setChangeCount(changeCount) {
  * Returns a poller that requests getPath again only after a refresh, or when the path or the incident log has changed.
  * @param {() => string | false | null | 0} getPath
  * @param {(result: any) => unknown} apply
+ * @param {(path: string) => Promise<any>} request
  */
-export function createIncidentPoller(getPath, apply) {
+export function createIncidentPoller(getPath, apply, request = requestJSON) {
   let appliedVersion = "";
   const load = async (/** @type {number} */ generation) => {
     const path = getPath();
     const version = `${generation} ${log.changeCount} ${path}`;
-    return path && version !== appliedVersion && { version, result: await requestJSON(path) };
+    return path && version !== appliedVersion && { version, result: await request(path) };
   };
   const poller = new Poller(load, (loaded) => {
     if (!loaded) return;

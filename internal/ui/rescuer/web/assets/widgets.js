@@ -45,7 +45,7 @@ export const createCount = (count) => count && createNode("span.count", {}, Stri
 export const createWarnings = (warnings) => [warnings ?? []].flat().map((warning) => createNode("p.notice", {}, warning));
 
 /** Returns a marker's fields, and those of each patient. @param {Incident} incident */
-export function createMarkerFields({ fields = {}, patients = [] }) {
+export function createMarkerFields({ marker: { fields = {}, patients = [] } = {} }) {
   const formatFields = (/** @type {Record<string, string>} */ values) => Object.entries(values).map(([name, value]) => `${name.replaceAll("_", " ")}: ${value}`).join(" · ");
   return [formatFields(fields), ...patients.map((patient, index) => `Patient ${index + 1}: ${formatFields(patient)}`)].map((line) => line && createNode("p.text", {}, line));
 }
