@@ -9,7 +9,7 @@ import { MARKER, MAYDAY, SURVIVOR, crop, getImagePath, startSwarm, waitUntil } f
 const swarm = await startSwarm();
 after(() => swarm.stop());
 afterEach(async () => {
-  while ((await listIncidents("status=open&kind=survivor")).length) await swarm.closeIncidents();
+  for (const { id } of await listIncidents("status=open&kind=survivor&limit=1000")) await swarm.request("/v1/console/responses", { incident: id, status: "closed" });
 });
 
 const { position } = await swarm.request("/v1/handhelds/h2");
