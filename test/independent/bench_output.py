@@ -4,7 +4,7 @@ import json
 import math
 import re
 
-from evidence import NEVER
+from evidence import NEVER, Evidence, Message
 
 PEAK_JOBS_PER_DRONE_SECOND = 2.1  # 300 jobs/s on 150 drones, plus the variance of Poisson arrivals
 
@@ -50,11 +50,17 @@ def get_percentile_ms(latencies, fraction):
     return None if latency == NEVER else latency / 1000
 
 
+def list_recipient_latencies(evidence: Evidence, message: Message) -> list[float]:
+    """A handheld that stays dead counts in no percentile as a recipient."""
+    return [message.get_delivery_time(recipient) - message.submitted_at for recipient in message.recipients if not evidence.is_down_at_end(recipient)]
+
+
 def compute_figures(evidence):
     """Returns figures over everything offered, under the names that report.json uses."""
     jobs, messages = evidence.jobs.values(), evidence.messages.values()
     job_latencies = sorted(job.get_latency() for job in jobs)
-    message_latencies = sorted([message.get_finish_time() - message.submitted_at for message in messages] + [NEVER] * evidence.rejected_count)
+    latencies_by_message = {message: list_recipient_latencies(evidence, message) for message in messages}
+    message_latencies = sorted([max(latencies) for latencies in latencies_by_message.values() if latencies] + [NEVER] * evidence.rejected_count)
     return {
         "jobs": {
             "offered": len(jobs),
@@ -64,10 +70,10 @@ def compute_figures(evidence):
             "p99_ms": get_percentile_ms(job_latencies, 0.99),
         },
         "messages": {
-            "offered": len(message_latencies),
+            "offered": len(messages) + evidence.rejected_count,
             "rejected": evidence.rejected_count + sum(message.is_rejected for message in evidence.messages.values()),
             "acknowledged": sum(message.acknowledged_at != NEVER for message in messages),
-            "delivered": sum(latency != NEVER for latency in message_latencies),
+            "delivered": sum(bool(message.first_deliveries) and NEVER not in latencies for message, latencies in latencies_by_message.items()),
             "p50_ms": get_percentile_ms(message_latencies, 0.5),
             "p99_ms": get_percentile_ms(message_latencies, 0.99),
         },

@@ -8,10 +8,11 @@ import time
 
 from field_client import Exchange, run_concurrently
 from field_finding_trials import fetch_pictures, require_reports
+from field_loss_trials import destroy_nodes, land_drones
 from field_rules import group_by_key
 from field_swarm import wait_until
 from field_trial import Trial
-from field_trials import require_success, wait_for_quiet_inboxes
+from field_trials import REPAIR_S, require_success, wait_for_quiet_inboxes
 from images import PERSON_IMAGE_PATH
 from recording import start_thread
 
@@ -82,7 +83,6 @@ def run_random_faults(trial: Trial) -> None:
 def run_random_disk_losses(trial: Trial) -> None:
     """Messages under random faults, in five rounds. After each, a drone and a handheld get an empty disk or their backup from an earlier round."""
     (swarm, client), generator, backups = trial.start_swarm(5, 4), trial.generator, {}
-    trial.faults.blocked_senders.update(swarm.handhelds)  # a lost disk takes the queued predecessors of its messages with it
     for round_index in range(5):
         end_s = time.monotonic() + FAULT_DURATION_S / 5
         threads = [
@@ -107,6 +107,27 @@ def run_random_disk_losses(trial: Trial) -> None:
         swarm.replace_disk(drone, backups.get(drone))
         swarm.start_node(drone)
     wait_for_quiet_inboxes(trial, swarm.handhelds)
+
+
+def run_random_landings(trial: Trial) -> None:
+    """In each round, random links are cut, up to four of six drones land while a sender writes to an absent handheld, and that sender and one more drone are destroyed."""
+    (swarm, client), generator = trial.start_swarm(6, 6, absent=("h0",)), trial.generator
+    for sender in swarm.handhelds[1:]:
+        pairs = itertools.combinations(swarm.drones, 2)
+        swarm.set_links(" ".join([*("-".join(pair) for pair in pairs if generator.random() < 0.5), *(f"{sender}-{drone}" for drone in swarm.drones)]))
+        thread = start_thread(send_messages, trial, sender, ["h0", "h0", "all"], random.Random(generator.random()), time.monotonic() + 6)
+        time.sleep(generator.uniform(1, 5))
+        land_drones(trial, generator.sample(swarm.drones, generator.randint(1, 4)))
+        thread.join()
+        for group in group_by_key(client.exchanges, "message"):
+            if group[-1].node == sender:
+                client.wait_for_message(group[-1], "stored", 0)
+        destroy_nodes(trial, [sender, drone := generator.choice(swarm.drones)])
+        swarm.start_node(drone)
+        swarm.set_links(None)
+        time.sleep(REPAIR_S / 2)
+    swarm.start_node("h0")
+    wait_for_quiet_inboxes(trial, ["h0"])
 
 
 def run_backlog_faults(trial: Trial) -> None:
