@@ -17,7 +17,7 @@ const (
 	minRateProbability, maxRateProbability = 0.1, 0.9
 	// robustProbability is what the rate of the later retries must have.
 	robustProbability = 0.75
-	// A single packet tries a faster rate after sampleInterval and sampleFrameCount frames.
+	// A single packet tries a random faster rate after sampleInterval and sampleFrameCount frames.
 	sampleInterval, sampleFrameCount = 20 * time.Millisecond, 16
 	// exchangeOverheadUS is a typical cost of a frame besides its packets.
 	exchangeOverheadUS = 300
@@ -34,19 +34,17 @@ type rateControl struct {
 	rates                  [len(hardware.Rates)]rateStatistics
 	updateTime, sampleTime time.Duration
 	frameCount             int // since the latest sample
-	sampleCount            int
 	meanPacketCount        float64
 }
 
-// listRateIndexes returns the rates of widthMHz in mask, and the slowest of them at each narrower width.
+// listRateIndexes returns the rates in mask of widthMHz and of each narrower width, from the slowest.
 func listRateIndexes(widthMHz int, mask uint8) (indexes []uint8) {
-	mask = cmp.Or(mask, 1<<hardware.MCSCount-1)
 	for index, rate := range hardware.Rates {
-		bit := uint8(1) << rate.MCS
-		if mask&bit != 0 && (rate.WidthMHz == widthMHz || rate.WidthMHz < widthMHz && mask&(bit-1) == 0) {
+		if (mask == 0 || mask&(1<<rate.MCS) != 0) && rate.WidthMHz <= widthMHz {
 			indexes = append(indexes, uint8(index))
 		}
 	}
+	slices.SortStableFunc(indexes, func(a, b uint8) int { return cmp.Compare(hardware.Rates[a].Mbit, hardware.Rates[b].Mbit) })
 	return indexes
 }
 
@@ -109,18 +107,22 @@ func (c *rateControl) chooseRate(s *station, q *queue) (rateIndex uint8, isSampl
 	best, second, robust := c.rankRates(indexes)
 	c.frameCount++
 	if faster := indexes[best+1:]; len(faster) > 0 && q.failureCount == 0 {
-		// A new peer's rates are tried in ascending order, on every second frame.
-		untried := slices.IndexFunc(faster[:min(2, len(faster))], func(index uint8) bool { return !c.rates[index].isKnown })
+		// The next two rates of the full width are tried on every second frame until they are known.
+		var storage [hardware.MCSCount]uint8
+		widest := storage[:0]
+		for _, index := range faster {
+			if hardware.Rates[index].WidthMHz == int(s.WidthMHz) {
+				widest = append(widest, index)
+			}
+		}
+		untried := slices.IndexFunc(widest[:min(2, len(widest))], func(index uint8) bool { return !c.rates[index].isKnown })
 		if untried >= 0 && c.frameCount > 1 {
 			c.frameCount = 0
-			return faster[untried], true
+			return widest[untried], true
 		}
 		if c.frameCount > sampleFrameCount && s.now >= c.sampleTime+sampleInterval {
-			c.frameCount, c.sampleTime, c.sampleCount = 0, s.now, c.sampleCount+1
-			if c.sampleCount%2 == 0 {
-				return faster[s.random.IntN(len(faster))], true
-			}
-			return faster[0], true
+			c.frameCount, c.sampleTime = 0, s.now
+			return faster[s.random.IntN(len(faster))], true
 		}
 	}
 	return indexes[[maxAttemptCount]int{best, best, second, second, robust, robust, robust, 0}[q.dataFailureCount]], false
