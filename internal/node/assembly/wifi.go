@@ -39,8 +39,8 @@ type deviceDefaults struct {
 
 var (
 	// Handhelds do not hear each other, so RTS and CTS protect all their unicasts.
-	handheldDefaults = deviceDefaults{maxPeerLossDB: 92, rtsThresholdBytes: 1, minWindowSlots: 15}
-	accessDefaults   = deviceDefaults{maxPeerLossDB: 92, minWindowSlots: 15}
+	handheldDefaults = deviceDefaults{maxPeerLossDB: 90, rtsThresholdBytes: 1, minWindowSlots: 15}
+	accessDefaults   = deviceDefaults{maxPeerLossDB: 90, minWindowSlots: 15}
 	// Drones hear each other for kilometers, so many contend at once and few are hidden.
 	meshDefaults = deviceDefaults{maxPeerLossDB: 91, minWindowSlots: 31}
 )
