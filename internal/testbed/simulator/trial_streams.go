@@ -54,6 +54,8 @@ var streamOperations = []struct {
 func (t *trial) runStreamFaults() []string {
 	t.Run(maxDisorderDelay) // A delayed datagram may revive the copy of a job.
 	f := &streamFaults{trial: t, sender: t.handhelds[0].id, recipient: t.handhelds[1].id, canSenderLoseData: t.random.IntN(2) == 0}
+	t.SnapshotDisk(f.sender) // An image from an episode would lack the outcomes of jobs whose tombstones are wiped here.
+	t.SnapshotDisk(f.recipient)
 	for range 8 + t.random.IntN(16) {
 		operation := drawChoice(t.random, streamOperations...)
 		t.logLine("stream operation %s", operation.name)
