@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -24,6 +25,15 @@ const (
 
 // sharedChannel puts all access links on one Wi-Fi channel, which carries about 20 Mbit/s at MCS 3.
 var sharedChannel = []string{"radio.wifi.profile=two_radio", "tuning.wifi.handheld.rate_mask=15"}
+
+// listCarrierSenseOverrides is sharedChannel with all handhelds in the first cell, where they hear each other.
+func listCarrierSenseOverrides(handheldCount int) []string {
+	overrides := slices.Clone(sharedChannel)
+	for index := range handheldCount {
+		overrides = append(overrides, fmt.Sprintf("handhelds[%d].placement.at=[450, 450]", index))
+	}
+	return overrides
+}
 
 // newReferenceFixture returns six drones of the reference speed, with handheldCount handhelds between them.
 func newReferenceFixture(t *testing.T, handheldCount int, overrides ...string) *fixture {
@@ -200,11 +210,20 @@ func TestFeasibleJobOnAnIdleNarrowLinkIsNotRefused(t *testing.T) {
 }
 
 // Each drone's own radio is almost idle, so only the channel shows the overload.
-func TestKnownIssueOverloadedSharedChannelCarriesAdmittedJobs(t *testing.T) {
+func TestOverloadedSharedChannelCarriesAdmittedJobs(t *testing.T) {
+	const handheldCount = 24
+	testOverloadedSharedChannel(t, handheldCount, listCarrierSenseOverrides(handheldCount))
+}
+
+func TestKnownIssueHiddenSendersOverloadTheirChannel(t *testing.T) {
 	knownissue.Expect(t, "handhelds that do not hear each other start more uploads than their channel carries")
-	const handheldCount, interval, loadDuration = 24, 100 * time.Millisecond, 20 * time.Second
+	testOverloadedSharedChannel(t, 24, sharedChannel)
+}
+
+func testOverloadedSharedChannel(t *testing.T, handheldCount int, overrides []string) {
+	const interval, loadDuration = 100 * time.Millisecond, 20 * time.Second
 	const jobAirtime = 2 * 176 * time.Millisecond
-	f := newReferenceFixture(t, handheldCount, sharedChannel...)
+	f := newReferenceFixture(t, handheldCount, overrides...)
 	for index := 0; f.Now() < loadDuration; index++ {
 		f.SubmitJob(mesh.HandheldID(index%handheldCount), standardJobBytes, standardDeadline, false)
 		f.Run(interval)
@@ -277,11 +296,11 @@ func TestLongDeadlinesDoNotLowerTheGoodputOfAnOverload(t *testing.T) {
 	// minSuccessCount is nine tenths of the 38 jobs that the shared channel should carry with the standard deadline.
 	// It keeps the comparison strict while far fewer of those succeed.
 	const handheldCount, minSuccessCount = 40, 34
-	for interval, overrides := range map[time.Duration][]string{100 * time.Millisecond: sharedChannel, 40 * time.Millisecond: {"radio.handheld.rate_mbit=8"}} {
+	for interval, overrides := range map[time.Duration][]string{100 * time.Millisecond: listCarrierSenseOverrides(handheldCount), 40 * time.Millisecond: {"radio.handheld.rate_mbit=8"}} {
 		countSuccesses := func(deadline time.Duration) int {
 			return newReferenceFixture(t, handheldCount, overrides...).offerJobs(handheldCount, jobClass{standardJobBytes, job.Request{Deadline: deadline}}, 200, interval)
 		}
-		require.Greater(t, countSuccesses(time.Minute), max(minSuccessCount, countSuccesses(standardDeadline)*9/10), "%v", overrides)
+		require.Greater(t, countSuccesses(time.Minute), max(minSuccessCount, countSuccesses(standardDeadline)*9/10), overrides[0])
 	}
 }
 
