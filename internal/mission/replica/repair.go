@@ -68,13 +68,19 @@ func (r *Replica) startRepair() {
 		r.advanceSessions()
 	}
 	r.config.After(idleInterval, tick)
-	r.loadSets()
+	r.loadSets(2 * idleInterval)
 }
 
 // loadSets takes many turns of the event loop for a large log. Until its end the replica answers no comparison.
-func (r *Replica) loadSets() {
-	if !r.sets.load() {
-		r.config.After(busyInterval/10, r.loadSets)
+// A turn on a large set blocks the loop for tens of milliseconds, so it leaves time for the first queries and for messages.
+func (r *Replica) loadSets(largeSetDelay time.Duration) {
+	previousCount := len(r.sets.loading)
+	switch {
+	case r.sets.load():
+	case len(r.sets.loading) == previousCount:
+		r.config.After(largeSetDelay, func() { r.loadSets(busyInterval) })
+	default:
+		r.config.After(busyInterval/10, func() { r.loadSets(largeSetDelay) })
 	}
 }
 

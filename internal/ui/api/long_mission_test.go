@@ -21,6 +21,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/mission/incident"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/testbed/live/inprocess"
+	"github.com/vuhara/swarmnet/internal/ui/api/apitest"
 )
 
 var findingCount = flag.Int("findings", 4000, "the findings of the long mission; 72 hours at 15 a second are 3888000")
@@ -52,7 +53,8 @@ func newSighting(origin geo.Origin, index int) *event.Record {
 // TestPostOfALongMissionStartsWithLittleMemory gives the findings to the replica of a post with a real store, without the radio.
 func TestPostOfALongMissionStartsWithLittleMemory(t *testing.T) {
 	const chunkLength, maxHeapBytes = 2000, 300 << 20
-	f := newFixture(t, inprocess.Options{StoreBytes: 1 << 40})
+	initialBytes := measureHeapBytes() // the test is not parallel, so the heap of the others stays as it is
+	f := &fixture{inprocess.Start(t, inprocess.Options{StoreBytes: 1 << 40}), t, apitest.LoadContract(t, "openapi.yaml")}
 	post, startedAt := f.GetHandheld(inprocess.CommandPost), time.Now()
 	for first := 0; first < *findingCount; first += chunkLength {
 		var records []*event.Record
@@ -94,5 +96,5 @@ func TestPostOfALongMissionStartsWithLittleMemory(t *testing.T) {
 	require.Equal(t, 1, list("q=DJI_0000777").MatchCount)
 	heapBytes := measureHeapBytes()
 	t.Logf("the heap of the whole swarm has %d MB", heapBytes>>20)
-	require.Less(t, heapBytes, uint64(maxHeapBytes))
+	require.Less(t, heapBytes, initialBytes+maxHeapBytes)
 }

@@ -69,3 +69,19 @@ func TestResendGivesEachReplacementOneCopy(t *testing.T) {
 		}
 	}
 }
+
+func TestInboxHidesAnUpdateForAFormerTeam(t *testing.T) {
+	f := newFixture(t, inprocess.Options{})
+	f.ChangeTeam(inprocess.Alpha2, "Bravo")
+	for _, team := range []string{"Alpha", "Bravo"} {
+		content, err := client.NewContent(client.Response{
+			MessageIDs: []string{"m-h2-9f86d081884c7d65-1"}, IsUpdate: true, Status: client.ResponseAssigned, Assignee: team, AssigneeAddress: client.AddressTeamPrefix + team, Subject: "for " + team,
+		})
+		require.NoError(t, err)
+		deliverContent(t, f.Connect(inprocess.CommandPost), inprocess.Alpha2, content)
+	}
+	page, err := f.Connect(inprocess.Alpha2).ReadInbox(t.Context(), client.InboxQuery{})
+	require.NoError(t, err)
+	require.Len(t, page.Deliveries, 1)
+	require.Contains(t, string(page.Deliveries[0].Data), "for Bravo")
+}

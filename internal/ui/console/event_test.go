@@ -2,6 +2,9 @@ package console
 
 import (
 	"encoding/json"
+	"math/rand/v2"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -122,4 +125,39 @@ func TestExportHasTheFieldsAndPatientsOfAMarker(t *testing.T) {
 		UID: "a", Position: getPositionEast(0, 0), Fields: map[string]string{"urgent": "1"}, Patients: []map[string]string{{"i": "leg"}},
 	})
 	require.Equal(t, []string{`{"urgent":"1"}`, `[{"i":"leg"}]`}, []string{p.getExportedCell("fields"), p.getExportedCell("patients")})
+}
+
+func TestDamagedRepairPacketsChangeNoIncident(t *testing.T) {
+	runMission(t, func(m *mission) {
+		post, rescuer := m.nodes[0], m.nodes[2]
+		m.assignNewIncident(client.Mayday{Text: "trapped"}, client.AddressCommandPost, "h2")
+		m.assignNewIncident(newFinding("a", "", 0, 0.9), allHands, "team:north")
+		expected := summarizeIncidents(rescuer.listIncidents(""))
+		var mutex sync.Mutex
+		random, remainingCount := rand.New(rand.NewPCG(1, 1)), 0 // the answers to damaged copies get copies too
+		m.checkDatagram = func(origin, destination mesh.NodeID, payload []byte) bool {
+			mutex.Lock()
+			defer mutex.Unlock()
+			for p, count := m.nodes[destination.Index()], 0; count < 10 && remainingCount > 0; count, remainingCount = count+1, remainingCount-1 {
+				damaged := slices.Clone(payload)
+				if index := random.IntN(len(damaged)); count%4 == 0 {
+					damaged = damaged[:index]
+				} else {
+					damaged[index] = byte(random.IntN(256))
+				}
+				p.applyChange(func() { p.process.handler(mesh.Peer{ID: origin}, damaged) })
+			}
+			return false
+		}
+		for _, p := range []*commandPost{rescuer, post, rescuer} {
+			m.eraseDisk(p)
+			mutex.Lock()
+			remainingCount = 3000
+			mutex.Unlock()
+			m.deliverAll()
+		}
+		require.ElementsMatch(m.t, expected, summarizeIncidents(rescuer.listIncidents("")))
+		require.ElementsMatch(m.t, summarizeIncidents(m.nodes[firstPost].listIncidents("")), summarizeIncidents(post.listIncidents("")))
+		require.False(m.t, canReadText(m.nodes[3], "", "trapped"))
+	})
 }
