@@ -389,3 +389,24 @@ func TestRecoveredSequenceIsRepairedInTimeAfterAShortOutage(t *testing.T) {
 		require.True(t, s.RunUntil(repairTimeout-start, isRepaired), "outage from %v", start)
 	}
 }
+
+func TestLateSyncOfAWipedPartnerConfirmsNothing(t *testing.T) {
+	s := newTestSwarm(t, 2, Tuning{})
+	var late harness.Datagram
+	s.Filter = func(datagram harness.Datagram) bool {
+		if datagram.Destination == mesh.DroneID(0) && datagram.Payload[0] == typeState {
+			late = datagram
+		}
+		return datagram.Payload[0] != typeState
+	}
+	c, err := s.drones[0].Add(s.newItem(itemID, 0))
+	require.NoError(t, err)
+	require.True(t, s.RunUntil(time.Second, func() bool { return late.Payload != nil }))
+	s.drones[1].Crash()
+	s.drones[1].Disk = virtual.NewDisk()
+	s.startDrone(s.drones[1].Restart())
+	s.Deliver(late, 10*time.Millisecond)
+	require.False(t, s.RunUntil(100*time.Millisecond, c.IsConfirmed))
+	s.Filter = nil
+	s.waitForPair(repairTimeout)
+}

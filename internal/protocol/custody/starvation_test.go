@@ -32,7 +32,7 @@ func (n saturatedNetwork) GetBacklog(destination mesh.NodeID, class mesh.Class) 
 	return n.Network.GetBacklog(destination, class)
 }
 
-func TestFullQueueOfTheItemClassDelaysNoRepairOrHandOver(t *testing.T) {
+func TestFullQueueOfTheItemClassDelaysNoRepairOrDrain(t *testing.T) {
 	for _, class := range []mesh.Class{mesh.ClassMessage, mesh.ClassBackground} {
 		for _, isDrained := range []bool{false, true} {
 			t.Run(fmt.Sprint(class, isDrained), func(t *testing.T) {
