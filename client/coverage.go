@@ -8,6 +8,8 @@ const ContentTypeCoverage = ContentTypeInternalPrefix + "coverage+json"
 // Coverage tells the command posts which ground was searched for people.
 type Coverage struct {
 	Scans []CoveredScan `json:"scans"`
+	// WithdrawnJobIDs names jobs of the sender whose scans no longer count, whether those arrive earlier or later.
+	WithdrawnJobIDs []string `json:"withdrawn_job_ids,omitempty"`
 }
 
 // GroundQuality says how well a scan could see a person on some ground. It is empty in the records of earlier releases.

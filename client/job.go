@@ -79,10 +79,12 @@ type Job struct {
 	Timing        Timing     `json:"timing"`
 
 	// A succeeded job has Result if its output is JSON, and Output otherwise.
-	Result            json.RawMessage `json:"result,omitempty"`
-	Output            []byte          `json:"output,omitempty"`
-	Finding           Finding         `json:"finding,omitempty"` // set if the result is a scan
-	IsReportWithdrawn bool            `json:"report_withdrawn,omitempty"`
+	Result  json.RawMessage `json:"result,omitempty"`
+	Output  []byte          `json:"output,omitempty"`
+	Finding Finding         `json:"finding,omitempty"` // set if the result is a scan
+	// Correction is nil unless the drones have since found the result wrong or doubtful. Finding and GetScan then follow it.
+	Correction        *Correction `json:"correction,omitempty"`
+	IsReportWithdrawn bool        `json:"report_withdrawn,omitempty"`
 	// ReportMessageID names the message that carries the job's survivor report, once it is in the outbox.
 	ReportMessageID string `json:"report_message_id,omitempty"`
 	// Report is nil unless the job's outcome warrants a survivor report.
@@ -157,7 +159,7 @@ type Detection struct {
 // the warnings). None of these must be confused with a scan that has no detections.
 func (j Job) GetScan() (Scan, bool) {
 	var scan Scan
-	err := json.Unmarshal(j.Result, &scan)
+	err := json.Unmarshal(j.GetBestResult(), &scan)
 	return scan, err == nil && scan.Detections != nil && j.Finding != FindingNotScanned
 }
 

@@ -15,7 +15,7 @@ import (
 // pending until nothing depends on that drone: until the scan has found nobody, or its report is stored.
 func (r *Reporter) applyReportStatus(current Job, report *client.ReportStatus) Job {
 	current.Report = report
-	isReportAtRisk := report != nil && !current.IsReported && !current.IsReportWithdrawn
+	isReportAtRisk := report != nil && !current.IsReported && !current.IsReportWithdrawn && current.ReportRevision == 0
 	if r.member.ID.IsCamera() && (current.State == job.Accepted || isReportAtRisk) {
 		current.State, current.Output, current.Drones = job.Pending, nil, [2]mesh.NodeID{}
 	}

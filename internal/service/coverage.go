@@ -17,6 +17,8 @@ const (
 	// so that a long partition fills the outbox with few of them.
 	coverageDelay, coverageDelayPerMessage = 2 * time.Second, 20 * time.Millisecond
 	maxCoverageBytes                       = message.MaxBodyBytes / 2
+	// groundWithdrawalKeyPrefix and a job's ID form the idempotency key of the withdrawal of its footprints.
+	groundWithdrawalKeyPrefix = "ground-withdrawal/"
 )
 
 // coverageSender tells the command posts which ground the handheld's scans have searched. It keeps nothing on
@@ -76,17 +78,32 @@ func (s *coverageSender) addScan(scan client.CoveredScan) {
 func (s *coverageSender) sendScans() {
 	h, scans := s.handheld, s.scans
 	s.scans, s.sizeBytes = nil, 0
-	posts := slices.Clone(h.GetRoster().ListCommandPosts())
 	if len(scans) == 0 {
 		return
 	}
-	if len(posts) == 0 { // the outbox keeps them for the catch-up of the next command post
-		posts = append(posts, h.member.ID)
-	}
-	content := message.Content{ContentType: client.ContentTypeCoverage, Body: encodeRecord(client.Coverage{Scans: scans})}
-	h.Outbox.sendInOrder(message.Request{Content: content, Recipients: posts}, func(result SendResult) {
+	h.sendCoverage(client.Coverage{Scans: scans}, "", func(result SendResult) {
 		if result.Err != nil {
 			h.service.config.Logger.Warn("footprints were not sent", "footprint_count", len(scans), "error", result.Err)
 		}
 	})
+}
+
+func (h *Handheld) sendCoverage(coverage client.Coverage, idempotencyKey string, done func(SendResult)) {
+	posts := slices.Clone(h.GetRoster().ListCommandPosts())
+	if len(posts) == 0 { // the outbox keeps it for the catch-up of the next command post
+		posts = append(posts, h.member.ID)
+	}
+	content := message.Content{ContentType: client.ContentTypeCoverage, Body: encodeRecord(coverage)}
+	h.Outbox.sendInOrder(message.Request{Content: content, Recipients: posts, IdempotencyKey: idempotencyKey}, done)
+}
+
+// withdrawGround tells the command posts that the footprints of the result of job id do not count as searched. It calls
+// done once that is on the handheld's disk.
+func (h *Handheld) withdrawGround(id job.ID, result executor.Result, done func(error)) {
+	if len(result.Footprints) == 0 {
+		done(nil)
+		return
+	}
+	coverage := client.Coverage{Scans: []client.CoveredScan{}, WithdrawnJobIDs: []string{id.String()}}
+	h.sendCoverage(coverage, groundWithdrawalKeyPrefix+id.String(), func(sent SendResult) { done(sent.Err) })
 }

@@ -213,7 +213,8 @@ func (u User) VisitJobs(ctx context.Context, query client.JobQuery, visit func(J
 		}
 		jobs, err := u.Jobs.describeJobs(ctx, chunk)
 		for _, current := range jobs {
-			if (current.RetriedAs == "" || !query.OmitsSuperseded) && !visit(current) {
+			hasFinding := len(query.Findings) == 0 || slices.Contains(query.Findings, current.GetFinding()) // a note may have corrected it
+			if hasFinding && (current.RetriedAs == "" || !query.OmitsSuperseded) && !visit(current) {
 				return nil
 			}
 		}
@@ -244,24 +245,26 @@ func (u User) isSelected(query client.JobQuery, status job.Status, isAddedToBatc
 	}
 	return u.CanSee(current.Phone) && (query.Batch == "" || query.Batch == current.Batch || len(isAddedToBatch) > 0 && isAddedToBatch[status.ID.String()]) &&
 		strings.HasPrefix(current.Source, query.Source) &&
-		(len(query.States) == 0 || slices.Contains(query.States, client.JobState(current.State))) &&
-		(len(query.Findings) == 0 || slices.Contains(query.Findings, current.GetFinding()))
+		(len(query.States) == 0 || slices.Contains(query.States, client.JobState(current.State)))
 }
 
-// GetScan returns the job's result, or false if it has none or that is no scan.
+// GetScan returns the job's result or its correction, or false if it has none or that is no scan.
 func (j Job) GetScan() (executor.Result, bool) {
 	if j.State != job.Succeeded {
 		return executor.Result{}, false
 	}
-	result, err := executor.ParseResult(j.Kind, j.Output)
+	result, err := executor.ParseResult(j.Kind, j.GetBestOutput())
 	return result, err == nil
 }
 
-// GetFinding returns what the job's scan says about its image, or "" if it has no scan.
+// GetFinding returns what the job's scan says about its image, or "" if it has no scan. A scan that is in doubt clears no image.
 func (j Job) GetFinding() client.Finding {
 	result, isScan := j.GetScan()
 	if !isScan {
 		return ""
+	}
+	if j.Correction != nil && j.Correction.State != job.Corrected && len(result.Detections) == 0 {
+		return client.FindingNotScanned
 	}
 	return ConvertVerdict(result.Verdict)
 }

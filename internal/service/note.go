@@ -85,9 +85,14 @@ type Note struct {
 	IsReported        bool   `json:"reported,omitempty"`
 	IsReportWithdrawn bool   `json:"withdrawn,omitempty"`
 	// ReportCopyID is the latest copy of a missed report, and IsReportMissed says that another is needed; see receiptTracker.
-	ReportCopyID   string `json:"report_copy_id,omitempty"`
-	IsReportMissed bool   `json:"missed,omitempty"`
-	RetriedAs      string `json:"retried_as,omitempty"`
+	ReportCopyID   string      `json:"report_copy_id,omitempty"`
+	IsReportMissed bool        `json:"missed,omitempty"`
+	RetriedAs      string      `json:"retried_as,omitempty"`
+	Correction     *Correction `json:"correction,omitempty"`
+	// ReportRevision counts the corrections that had a report of their own. The fields above are those of the
+	// latest report, which summarizes RevisedOutput unless ReportRevision is 0.
+	ReportRevision int    `json:"report_revision,omitempty"`
+	RevisedOutput  []byte `json:"revised_output,omitempty"`
 	// MigratedLabels stands in for the annotation of a job of format 1.
 	MigratedLabels *Labels `json:"labels,omitempty"`
 }

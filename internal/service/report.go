@@ -22,7 +22,7 @@ import (
 // reportRetryInterval is the delay before a blocked report is offered to the outbox again.
 const reportRetryInterval = time.Second
 
-// reportKeyPrefix and a job's ID form the idempotency key of its report.
+// reportKeyPrefix and a job's ID form the idempotency key of its first report; see Job.getReportKey.
 const reportKeyPrefix = "survivor-report/"
 
 // Reporter sends and withdraws the survivor reports of a handheld.
@@ -36,8 +36,10 @@ type Reporter struct {
 }
 
 func (r *Reporter) observeReports() {
+	r.member.Jobs.HandleCorrections(r.handleCorrection)
 	r.member.Messages.Observe(func(status message.Status) {
 		if id, isReport := strings.CutPrefix(status.IdempotencyKey, reportKeyPrefix); isReport {
+			id, _, _ = strings.Cut(id, "/")
 			r.handheld.Jobs.waiters.notifyWaiters(id)
 		} else if status.ContentType == client.ContentTypeSurvivor && replica.IsCopy(status.Request) {
 			r.handheld.Jobs.waiters.notifyAll()
@@ -80,7 +82,7 @@ func (r *Reporter) reportOutcome(status job.Status) {
 		case final.IsReportMissed:
 			r.buildReport(final, result, cached, sentPictures, sentErr != nil || len(sent.Abandoned) > 0)
 		case sentErr == nil: // before a restart
-			r.notifyReportObserver(SentReport{Status: sent, Job: status.ID, Output: final.Output})
+			r.notifyReportObserver(SentReport{Status: sent, Job: status.ID, Output: final.getReportedOutput()})
 			r.recordReport(status, sent)
 		case r.isMissed(final, sent, sentErr):
 			r.recordMiss(final)
@@ -129,7 +131,7 @@ func (r *Reporter) getReportable(final Job) (executor.Result, bool) {
 	if !final.ShouldReport || final.State != job.Succeeded {
 		return executor.Result{}, false
 	}
-	result, err := r.service.config.Imaging.ParseResult(final.Kind, final.Output)
+	result, err := r.service.config.Imaging.ParseResult(final.Kind, final.getReportedOutput())
 	return result, err == nil && result.Verdict == executor.VerdictPeopleFound && len(result.Detections) > 0
 }
 
@@ -146,7 +148,7 @@ func (r *Reporter) newReportRequest(key string, body []byte) message.Request {
 
 // preparedReport is a survivor report that is not yet in the outbox.
 type preparedReport struct {
-	final        job.Status
+	final        Job
 	summary      client.SurvivorReport
 	pictures     []attachment.Sealed // those that are not yet on the handheld's disk
 	pictureBytes int                 // of the others
@@ -176,7 +178,7 @@ func (r *Reporter) sendPictures(report *preparedReport) error {
 // buildRequest addresses report to the current audience or, if it is a copy, to the current command posts. A copy has
 // the idempotency key that ResendMessage would give it.
 func (r *Reporter) buildRequest(report *preparedReport) message.Request {
-	request := r.newReportRequest(reportKeyPrefix+report.final.ID.String(), nil)
+	request := r.newReportRequest(report.final.getReportKey(), nil)
 	if first, err := message.ParseID(report.summary.RepeatOf); err == nil {
 		request.Recipients, request.Address, request.IdempotencyKey = slices.Clone(r.handheld.GetRoster().ListCommandPosts()), first.String(), ""
 		if len(request.Recipients) > 0 {
@@ -200,7 +202,7 @@ func (r *Reporter) sendReport(report *preparedReport) {
 	}
 	if replica.IsCopy(request) && len(request.Recipients) == 0 {
 		r.unblockReport(id)
-		r.awaitPost(report.final)
+		r.awaitPost(report.final.Status)
 		return
 	}
 	status, isSent := r.member.Messages.GetByKey(request.IdempotencyKey)
@@ -213,7 +215,7 @@ func (r *Reporter) sendReport(report *preparedReport) {
 		status, err = r.handheld.Outbox.StartMessage(request)
 	}
 	if err == nil {
-		r.notifyReportObserver(SentReport{status, id, report.final.Output, report.pictureBytes})
+		r.notifyReportObserver(SentReport{status, id, report.final.getReportedOutput(), report.pictureBytes})
 	}
 	r.handheld.Outbox.awaitQueued(status, err, func(result SendResult) {
 		if result.Err != nil && !errors.Is(result.Err, message.ErrKeyConflict) {
@@ -221,7 +223,7 @@ func (r *Reporter) sendReport(report *preparedReport) {
 			return
 		}
 		r.unblockReport(id)
-		r.recordReport(report.final, result.Status)
+		r.recordReport(report.final.Status, result.Status)
 	})
 }
 

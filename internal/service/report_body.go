@@ -73,7 +73,7 @@ func listFrames(result executor.Result) (frames []int) {
 
 // prepareReport returns a summary that fits a message, and its pictures. A report whose image is gone is still a report.
 func (b reportBuilder) prepareReport(ctx context.Context) *preparedReport {
-	report := &preparedReport{final: b.final.Status, summary: b.describeResult()}
+	report := &preparedReport{final: b.final, summary: b.describeResult()}
 	summary, previews := &report.summary, map[int]image.Image{}
 	for _, frame := range listFrames(b.result) {
 		previews[frame] = b.loadFrame(ctx, frame)
@@ -149,6 +149,9 @@ func (b reportBuilder) describeResult() client.SurvivorReport {
 		JobID: b.final.ID.String(), Kind: b.final.Kind, ImageName: b.final.Name, SubmittedBy: b.final.Phone, Batch: b.final.Batch,
 		DetectionCount: len(b.result.Detections), Confidence: b.result.Detections[0].Confidence, CapturedAt: b.result.CapturedAt,
 		CameraTime: b.result.CameraTime, ImageDigest: b.final.GetImageDigest(),
+	}
+	if b.final.ReportRevision > 0 {
+		report.Warnings = []string{"corrected scan: the drones gave different results for this image"}
 	}
 	warningBytes := 0
 	for _, warning := range b.result.Warnings {

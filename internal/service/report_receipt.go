@@ -49,7 +49,7 @@ func (r *Reporter) findReport(current Job) (sent message.Status, err error) {
 	if err == nil || current.ReportCopyID != "" {
 		return sent, err
 	}
-	if first, isFound := r.member.Messages.GetByKey(reportKeyPrefix + current.ID.String()); isFound && first.State != message.Pending {
+	if first, isFound := r.member.Messages.GetByKey(current.getReportKey()); isFound && first.State != message.Pending {
 		return first, nil
 	}
 	return message.Status{}, err

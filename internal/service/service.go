@@ -60,6 +60,7 @@ type Jobs interface {
 	GetOpenCount() int
 	Observe(func(job.Status))
 	ObserveDelays(func(job.ID))
+	HandleCorrections(func(final job.Status, correction job.Correction, confirm func()))
 }
 
 // Messages is the part of message.Endpoint that the service uses.

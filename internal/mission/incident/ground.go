@@ -26,6 +26,24 @@ type groundMap struct {
 	shown                   *coverage.Map
 	footprintCount          int
 	redrawRequests, redrawn chan struct{}
+	// withdrawnJobs holds those of the stored ground, as far as drawGround has read it.
+	withdrawnJobs jobSet
+}
+
+// jobSet holds job IDs, each with the address of the handheld that named it.
+type jobSet map[[2]string]bool
+
+// addJobs reports whether any of the jobs that ground withdraws was absent.
+func (s jobSet) addJobs(ground storedGround) (hasGrown bool) {
+	for _, id := range ground.WithdrawnJobIDs {
+		key := [2]string{ground.Address, id}
+		hasGrown, s[key] = hasGrown || !s[key], true
+	}
+	return hasGrown
+}
+
+func (s jobSet) hasScan(sender fold.Sender, scan client.CoveredScan) bool {
+	return s[[2]string{sender.Address, scan.JobID}]
 }
 
 // groundChange adds or withdraws the ground of one event.
@@ -65,9 +83,20 @@ func (l *Log) storeGround(changes []groundChange) {
 		encoded, _ := json.Marshal(change.ground) // the fold admits only valid positions and times
 		l.put(change.key, encoded)
 		l.ground.footprintCount += len(change.ground.Scans)
+		l.withdrawJobs(change.ground)
 		for _, scan := range change.ground.Scans {
-			l.ground.shown.AddScan(l.viewpoint.Roster.Origin, scan)
+			if !l.ground.withdrawnJobs.hasScan(change.ground.Sender, scan) {
+				l.ground.shown.AddScan(l.viewpoint.Roster.Origin, scan)
+			}
 		}
+	}
+}
+
+// withdrawJobs needs the mutex.
+func (l *Log) withdrawJobs(ground storedGround) {
+	if l.ground.withdrawnJobs.addJobs(ground) {
+		l.ground.shown = &coverage.Map{}
+		signalChannel(l.ground.redrawRequests)
 	}
 }
 
@@ -77,11 +106,16 @@ func (l *Log) drawGround(ctx context.Context) {
 		l.mutex.RLock()
 		drawn, scanCount := l.ground.shown, 0
 		l.mutex.RUnlock()
-		err := l.VisitFootprints(ctx, func(_ fold.Sender, scan client.CoveredScan) {
+		err := l.visitGround(ctx, func(ground storedGround) {
 			l.mutex.Lock()
 			defer l.mutex.Unlock()
-			drawn.AddScan(origin, scan)
-			scanCount++
+			l.withdrawJobs(ground)
+			for _, scan := range ground.Scans {
+				if !l.ground.withdrawnJobs.hasScan(ground.Sender, scan) {
+					drawn.AddScan(origin, scan)
+				}
+				scanCount++
+			}
 		})
 		if err != nil {
 			realtime.Sleep(ctx, retryDelay)
@@ -104,14 +138,27 @@ func (l *Log) DrawCoverage(bounds Bounds, maxSide int) coverage.View {
 	return l.ground.shown.Draw(coverage.Bounds(bounds), maxSide)
 }
 
-// VisitFootprints calls visit with each scan, written or not. It skips damaged records, whose ground then shows as unsearched.
+// VisitFootprints calls visit with each scan whose job is not withdrawn.
 func (l *Log) VisitFootprints(ctx context.Context, visit func(fold.Sender, client.CoveredScan)) error {
+	withdrawnJobs := jobSet{}
+	if err := l.visitGround(ctx, func(ground storedGround) { withdrawnJobs.addJobs(ground) }); err != nil {
+		return err
+	}
+	return l.visitGround(ctx, func(ground storedGround) {
+		for _, scan := range ground.Scans {
+			if !withdrawnJobs.hasScan(ground.Sender, scan) {
+				visit(ground.Sender, scan)
+			}
+		}
+	})
+}
+
+// visitGround calls visit with each record, written or not. It skips damaged ones, whose ground then shows as unsearched.
+func (l *Log) visitGround(ctx context.Context, visit func(storedGround)) error {
 	visitValue := func(value []byte) {
 		var ground storedGround
 		if json.Unmarshal(value, &ground) == nil {
-			for _, scan := range ground.Scans {
-				visit(ground.Sender, scan)
-			}
+			visit(ground)
 		}
 	}
 	unwritten := map[string][]byte{}

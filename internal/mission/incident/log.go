@@ -125,7 +125,7 @@ func New(handheld Handheld, logger *slog.Logger) *Log {
 	return &Log{
 		handheld: handheld, logger: logger, changes: changeQueue{hasStoredChanges: true},
 		wakeups: make(chan struct{}, 1), refreshRequests: make(chan chan error), unreadableIDs: make(chan []string, 1), loaded: make(chan struct{}), changed: make(chan struct{}),
-		ground: groundMap{shown: &coverage.Map{}, redrawRequests: make(chan struct{}, 1), redrawn: make(chan struct{}, 1)},
+		ground: groundMap{shown: &coverage.Map{}, withdrawnJobs: jobSet{}, redrawRequests: make(chan struct{}, 1), redrawn: make(chan struct{}, 1)},
 		index:  newIndex(), unwritten: map[string]store.Operation{}, tracker: newPositionTracker(), assignments: assignmentTable{},
 	}
 }

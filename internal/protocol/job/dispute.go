@@ -15,21 +15,25 @@ const (
 	// No repeat starts while a drone has maxDisputes, and it does at most maxThirdScans for others. Each holds an input.
 	maxDisputes, maxThirdScans = 4, 4
 	// A dispute ends without a majority after maxDisputeRounds, each of which asks one neighbor or waits for one.
-	maxDisputeRounds = 6
+	// It ends after maxRoutineRounds if it has no output at all against the committed one.
+	maxDisputeRounds, maxRoutineRounds = 6, 2
 	// thirdScanMargin is the time that a round allows beyond the transfer and the scan, for the third drone's own jobs.
 	thirdScanMargin = 2 * time.Second
 )
 
-// dispute is a committed result that differs from this drone's own output. Further drones scan the whole input, one after
-// the other, until two outputs from different drones agree.
+// dispute is a committed result that differs from this drone's own output, or that an excluded drone cannot repeat.
+// Further drones scan the whole input, one after the other, until two outputs from different drones agree.
 type dispute struct {
 	*recentScan
 	asked      []mesh.NodeID // the last one's answer is awaited if stream is set
-	digests    []uint64      // of their outputs
+	outputs    [][]byte      // theirs
 	stream     *transfer.Outgoing
 	roundCount int
 	roundEndAt time.Duration
 }
+
+// isRoutine reports that nothing speaks against the result so far. The scan is then idle work, like any repeat.
+func (d *dispute) isRoutine() bool { return d.own.whole == nil && len(d.outputs) == 0 }
 
 // thirdScan is a scan that this drone does for a neighbor's dispute.
 type thirdScan struct {
@@ -41,12 +45,6 @@ type thirdScan struct {
 type disputeTable struct {
 	disputes   ordered.Map[ID, *dispute]
 	thirdScans []*thirdScan
-}
-
-func (v *verifier) startDispute(scan *recentScan) {
-	v.countEvent("job_disputes")
-	v.disputes.Set(scan.id, &dispute{recentScan: scan})
-	v.knownScanAt = 0
 }
 
 // getRoundDuration returns how long a third scan of an input of sizeBytes may take.
@@ -69,30 +67,36 @@ func (v *verifier) advanceDisputes(now time.Duration) {
 	})
 }
 
-// startRound sends the input to the least loaded neighbor that has had no part in the job.
+// startRound sends the input to a neighbor that has had no part in the job. It is a random one, because no load shows these scans.
 func (v *verifier) startRound(d *dispute, now time.Duration) {
 	d.stream.Close()
 	d.stream, d.roundCount, d.roundEndAt = nil, d.roundCount+1, now+thirdScanMargin
-	if d.roundCount > maxDisputeRounds {
-		v.corrections.addCorrection(Correction{Job: d.id, State: Disputed, Output: d.own.whole})
+	if d.roundCount > maxDisputeRounds || d.roundCount > maxRoutineRounds && d.isRoutine() {
+		if d.own.whole != nil {
+			d.outputs = append(d.outputs, d.own.whole)
+		}
+		if len(d.outputs) > 0 {
+			v.corrections.addCorrection(Correction{Job: d.id, State: Disputed, Output: d.outputs[0]})
+		}
 		v.endDispute(d)
 		return
 	}
-	best, leastWork := mesh.NodeID(0), mesh.Never
+	var candidates []mesh.NodeID
 	for _, link := range v.network.GetDroneLinks() {
 		drone := link.Peer.ID
 		status, _ := v.getKindStatus(drone, d.kind)
-		isIndependent := !slices.Contains(d.partners, drone) && !slices.Contains(d.asked, drone)
-		if work := v.getLoad(drone).allWork; isIndependent && status.isOffered && status.buildID == v.buildID && !link.IsSuspect && work < leastWork {
-			best, leastWork = drone, work
+		if status.isOffered && status.buildID == v.buildID && !link.IsSuspect && !slices.Contains(d.partners, drone) && !slices.Contains(d.asked, drone) {
+			candidates = append(candidates, drone)
 		}
 	}
-	if best == 0 {
+	if len(candidates) == 0 {
 		return
 	}
-	d.asked, d.roundEndAt = append(d.asked, best), now+v.getRoundDuration(d.recentScan, len(d.input))
-	d.stream = v.config.Transfers.Send(best, transfer.WrapBlob(d.input), d.roundEndAt)
-	v.sendMessage(best, d.work.AppendTo(v.beginMessage(typeScanRequest, d.id).Fixed64(v.buildID).Text(d.kind)).Size(len(d.input)).Uint(uint64(d.stream.ID)))
+	third := candidates[v.environment.Random.IntN(len(candidates))]
+	d.asked, d.roundEndAt = append(d.asked, third), now+v.getRoundDuration(d.recentScan, len(d.input))
+	d.stream = v.config.Transfers.Send(third, transfer.WrapBlob(d.input), d.roundEndAt)
+	request := d.work.AppendTo(v.beginMessage(typeScanRequest, d.id).Fixed64(v.buildID).Text(d.kind))
+	v.sendMessage(third, request.Size(len(d.input)).Uint(uint64(d.stream.ID)).Bool(d.isRoutine()))
 }
 
 func (v *verifier) endDispute(d *dispute) {
@@ -101,10 +105,7 @@ func (v *verifier) endDispute(d *dispute) {
 	v.disputes.Delete(d.id)
 }
 
-func (v *verifier) abandonDisputes() {
-	for _, d := range v.disputes.All() {
-		v.endDispute(d)
-	}
+func (v *verifier) abandonThirdScans() {
 	for _, third := range v.thirdScans {
 		third.stop()
 	}
@@ -121,7 +122,10 @@ func (s *thirdScan) stop() {
 // handleScanRequest starts a third scan, or answers without an output. hasHadJob reports that this drone was one of the job's own.
 func (v *verifier) handleScanRequest(origin mesh.NodeID, id ID, hasHadJob bool, reader *wire.Reader) {
 	buildID, scan := reader.Fixed64(), &recentScan{id: id, kind: reader.Text(), work: ReadWork(reader)}
-	sizeBytes, stream := reader.Count(MaxInputBytes), transfer.StreamID(reader.Uint())
+	sizeBytes, stream, rank := reader.Count(MaxInputBytes), transfer.StreamID(reader.Uint()), int64(IdleRank)
+	if isRoutine := reader.Bool(); !isRoutine {
+		rank--
+	}
 	sendAnswer := func(output []byte) { v.sendMessage(origin, append(v.beginMessage(typeScanAnswer, id), output...)) }
 	if reader.Err() != nil || sizeBytes == 0 {
 		return
@@ -132,7 +136,7 @@ func (v *verifier) handleScanRequest(origin mesh.NodeID, id ID, hasHadJob bool, 
 	}
 	third := &thirdScan{expiresAt: v.getNow() + v.getRoundDuration(scan, sizeBytes)}
 	blob := transfer.NewBlob(sizeBytes, func() {
-		third.execution = v.startCheck(scan, Part{}, IdleRank-1, func(output []byte) {
+		third.execution = v.startCheck(scan, Part{}, rank, func(output []byte) {
 			v.countEvent("job_third_scans")
 			third.expiresAt = 0
 			sendAnswer(output)
@@ -153,27 +157,32 @@ func (v *verifier) handleScanAnswer(origin mesh.NodeID, id ID, output []byte) {
 	if len(output) == 0 {
 		return
 	}
+	output = bytes.Clone(output)
 	digest := v.runner.Summarize(d.kind, output).Digest
-	isOwnRight := digest == v.runner.Summarize(d.kind, d.own.whole).Digest
-	if !isOwnRight && digest != d.committed.Digest && !slices.Contains(d.digests, digest) {
-		d.digests = append(d.digests, digest)
+	isEqual := func(other []byte) bool { return other != nil && v.runner.Summarize(d.kind, other).Digest == digest }
+	isOwnRight := isEqual(d.own.whole)
+	if !isOwnRight && digest != d.committed.Digest && !slices.ContainsFunc(d.outputs, isEqual) {
+		d.outputs = append(d.outputs, output)
 		return
 	}
 	v.endDispute(d)
 	if digest != d.committed.Digest {
-		v.corrections.addCorrection(Correction{Job: id, State: Corrected, Output: bytes.Clone(output)})
-		v.sendVerdict(d.recentScan, digest, isOwnRight)
+		v.corrections.addCorrection(Correction{Job: id, State: Corrected, Output: output})
 	}
-	if !isOwnRight {
+	switch {
+	case d.own.whole == nil: // the word of an excluded drone excludes no other
+	case isOwnRight:
+		v.sendVerdict(d.recentScan, digest)
+	default:
 		v.excludeSelf("two other drones agree on another result for one of its scans")
 	}
 }
 
-// sendVerdict tells the job's other drones the digest of the right output, with this drone's parts if they add up to it.
-func (v *verifier) sendVerdict(scan *recentScan, digest uint64, isOwnRight bool) {
+// sendVerdict tells the job's other drones the digest of this drone's confirmed output, and its parts if it has any.
+func (v *verifier) sendVerdict(scan *recentScan, digest uint64) {
 	for _, drone := range scan.partners {
 		message := v.beginMessage(typeVerdict, scan.id).Fixed64(v.buildID).Fixed64(digest)
-		if parts := scan.own.parts; isOwnRight && len(parts[holderPart])+len(parts[standbyPart]) <= MaxOutputBytes {
+		if parts := scan.own.parts; len(parts[holderPart])+len(parts[standbyPart]) <= MaxOutputBytes {
 			message = message.Int(int64(scan.own.shift)).Bytes(parts[holderPart]).Bytes(parts[standbyPart])
 		}
 		v.sendMessage(drone, message)

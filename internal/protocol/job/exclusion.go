@@ -19,7 +19,7 @@ const (
 )
 
 // verifier keeps a drone that computes wrong results from executing jobs, and has those results corrected. A drone only
-// ever excludes itself, and only on proof: no wrong claim of one other node can exclude it. See docs/verification.md.
+// ever excludes itself, and only when a checksum, the known image or two other drones contradict it. See docs/verification.md.
 type verifier struct {
 	*scheduler
 	runner VerifiableRunner
@@ -109,9 +109,13 @@ func (v *verifier) excludeSelf(cause string) {
 		v.stopExecution(t)
 		t.split = split{}
 	}
-	v.abandonDisputes()
-	v.abandonRepeats()
+	v.abandonThirdScans()
+	if v.repeated != nil {
+		v.repeat.Stop()
+		v.waiting, v.repeated, v.repeat = append(v.waiting, v.repeated), nil, nil
+	}
 	for _, scan := range v.recentScans.All() {
+		scan.own = ownOutputs{}
 		v.doubtOwnResult(scan)
 	}
 }

@@ -30,9 +30,9 @@ const (
 	typeRecoveryQuery // requester: typeQuery, which also asks for a typeDenial
 	typeDenial        // drone: the incarnation that asked, and further job IDs; it has neither these jobs nor their tombstones
 	// No single processor is trusted; see verifier. Those between two drones continue with the job ID too.
-	typeScanRequest       // drone to neighbor: its build ID, the kind, the work, the input's size and stream; asks for a third scan
+	typeScanRequest       // drone to neighbor: its build ID, the kind, the work, the input's size and stream, and dispute.isRoutine; asks for a third scan
 	typeScanAnswer        // drone to neighbor: the output of a third scan, or nothing
-	typeVerdict           // drone to the job's other drones: its build ID, the right output's digest and, if they are right, its own parts
+	typeVerdict           // drone to the job's other drones: its build ID, the digest of its output, which a third scan has confirmed, and its parts
 	typeCorrection        // drone: a Correction
 	typeCorrectionReceipt // requester: the CorrectionState that it has stored
 )

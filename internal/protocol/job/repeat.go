@@ -128,7 +128,7 @@ func (v *verifier) handleReceipt(t *task, receipt []byte) {
 	v.recentScans.Trim(maxRecentScans, nil)
 	if v.isExcluded {
 		v.doubtOwnResult(scan)
-		return
+		t.own = ownOutputs{}
 	}
 	if !v.runner.IsRepeatable(t.kind, t.work) {
 		return
@@ -161,7 +161,9 @@ func (v *verifier) compareOutputs(scan *recentScan) {
 	case v.runner.Summarize(scan.kind, scan.own.whole) == scan.committed:
 		scan.input = nil
 	default:
-		v.startDispute(scan)
+		v.countEvent("job_disputes")
+		v.disputes.Set(scan.id, &dispute{recentScan: scan})
+		v.knownScanAt = 0
 	}
 }
 
@@ -206,6 +208,7 @@ func (v *verifier) trimWaiting() {
 }
 
 // advanceRepeats gives the processor to one repeat while no job has an open execution. Repeats are in no estimate and no load.
+// An excluded drone still stores inputs as a standby, so it has its neighbors do its repeats.
 func (v *verifier) advanceRepeats(now time.Duration) {
 	for id, scan := range v.recentScans.All() {
 		if now-scan.receivedAt < recentDuration {
@@ -213,13 +216,18 @@ func (v *verifier) advanceRepeats(now time.Duration) {
 		}
 		v.recentScans.Delete(id)
 	}
-	if len(v.open) > 0 {
+	switch {
+	case len(v.open) > 0:
 		return
-	}
-	if v.repeated == nil && len(v.waiting) > 0 && v.disputes.Len() < maxDisputes {
+	case v.repeated != nil || len(v.waiting) == 0 || v.disputes.Len() >= maxDisputes:
+	case v.isExcluded:
+		scan := v.takeWaiting(true)
+		scan.own = ownOutputs{}
+		v.disputes.Set(scan.id, &dispute{recentScan: scan})
+	default:
 		v.startRepeat(v.takeWaiting(true))
 	}
-	if v.repeated != nil {
+	if v.repeated != nil || len(v.thirdScans) > 0 {
 		v.runner.ResumeIdleWork()
 	}
 }
@@ -257,17 +265,6 @@ func (v *verifier) startCheck(scan *recentScan, part Part, rank int64, done func
 		v.environment.WakeBy(v.getNow())
 	})
 	return started
-}
-
-func (v *verifier) abandonRepeats() {
-	if v.repeated != nil {
-		v.repeat.Stop()
-		v.repeated.input = nil
-	}
-	for _, scan := range v.waiting {
-		scan.input = nil
-	}
-	v.waiting, v.repeated, v.repeat = nil, nil, nil
 }
 
 func (v *verifier) doubtOwnResult(scan *recentScan) {

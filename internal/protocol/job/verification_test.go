@@ -151,6 +151,18 @@ func TestWrongRepeatExcludesOnlyItsOwnDrone(t *testing.T) {
 	assert.Empty(t, s.corrections)
 }
 
+func TestExcludedStandbyHasItsNeighborsRepeatAScan(t *testing.T) {
+	s := newVerifiedSwarm(t, 4, Tuning{Split: SplitNever})
+	status := s.runJob(func(holder, standby mesh.NodeID) {
+		s.corruptScans(holder, isAnyTask)
+		s.drones[standby].worker.scheduler.verifier.excludeSelf("test")
+	})
+	require.NotEqual(t, rightOutput, status.Output)
+	s.Run(3 * time.Second)
+	assert.Equal(t, Corrected, s.corrections[status.ID].State)
+	assert.Equal(t, rightOutput, s.corrections[status.ID].Output)
+}
+
 func TestDisagreementWithoutAThirdDroneExcludesNeither(t *testing.T) {
 	s := newVerifiedSwarm(t, 2, Tuning{Split: SplitNever})
 	status := s.runJob(func(holder, _ mesh.NodeID) { s.corruptScans(holder, isAnyTask) })

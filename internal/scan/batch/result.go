@@ -76,7 +76,10 @@ func (r Result) GetRow() Row {
 		return row
 	}
 	row.JobID, row.JobState = r.ID, string(r.State)
-	switch scan, err := executor.ParseResult(r.Kind, r.Result); {
+	switch scan, err := executor.ParseResult(r.Kind, r.GetBestResult()); {
+	case err == nil && r.Correction != nil && r.Finding == client.FindingNotScanned:
+		scan.Verdict, scan.Warnings = executor.VerdictInconclusive, append(scan.Warnings, r.Explanation)
+		row.Result = &scan
 	case err == nil:
 		row.Result = &scan
 	case r.State != client.JobSucceeded:

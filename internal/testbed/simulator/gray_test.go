@@ -1,6 +1,11 @@
 package simulator
 
 import (
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +15,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/checker"
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/report"
 	"github.com/vuhara/swarmnet/internal/testbed/model/scenario"
+	"github.com/vuhara/swarmnet/internal/testbed/sampledata"
 )
 
 // runSmallScenario runs three drones and two handhelds that all hear each other, with further keys.
@@ -62,4 +68,36 @@ func TestDrainEndsAtItsLimit(t *testing.T) {
 	assert.Zero(t, runSmallScenario(t, outage).Messages.Delivered)
 	messages := runSmallScenario(t, outage+"drain_s: 120").Messages
 	assert.Equal(t, messages.Offered, messages.Delivered)
+}
+
+// The drones 1 and 4 are faulty from 2 s on, the second in one scan of ten.
+func TestFaultyDronesStopScanningAndTheirResultsAreCorrected(t *testing.T) {
+	t.Parallel()
+	image := filepath.Join(t.TempDir(), "person.jpg")
+	require.NoError(t, os.WriteFile(image, sampledata.PersonImage, 0o600))
+	for _, inputs := range []string{"size_kb: [{value: 40}]", "images: [" + image + "]"} {
+		for _, fault := range []scenario.GrayFault{scenario.GrayWrongResults, scenario.GrayFlippedWeights, scenario.GrayFlippedActivations} {
+			parsed, err := scenario.Parse(fmt.Sprintf(`
+duration_s: 32
+area: {width_m: 1500, height_m: 1500}
+drones: [{name: fleet, count: 6, speed_mps: [0, 0]}]
+handhelds: [{name: team, count: 12}]
+radio: {drone: {correlation_time_s: 13}}
+jobs: {%s, work_ms: 200, report_fraction: 1, phases: [{per_s: 10}]}
+events:
+  - {at_s: 2, kind: gray, drone: {group: fleet, index: 1}, fault: %s, for_s: 60}
+  - {at_s: 2, kind: gray, drone: {group: fleet, index: 4}, fault: %[2]s, share: 0.1, for_s: 60}`, inputs, fault))
+			require.NoError(t, err)
+			result, err := RunScenario(t.Context(), Config{Scenario: parsed}, "", func(time.Duration) {})
+			require.NoError(t, err)
+			jobs, name := result.Jobs, inputs+", "+string(fault)
+			require.Equal(t, []string{"d1", "d4"}, slices.Sorted(maps.Keys(jobs.ExcludedAtS)), name)
+			assert.Less(t, jobs.ExcludedAtS["d1"], report.Figure(12), name)
+			assert.Less(t, jobs.ExcludedAtS["d4"], report.Figure(32), name)
+			assert.LessOrEqual(t, jobs.WrongResults, 25, name)
+			assert.GreaterOrEqual(t, 10*jobs.WrongResultsCorrected, 9*jobs.WrongResults, name)
+			assert.Equal(t, jobs.WrongResults > 0, fault == scenario.GrayFlippedActivations || fault == scenario.GrayFlippedWeights && len(parsed.Jobs.Images) == 0, name)
+			assert.Equal(t, jobs.WrongResults, result.ViolationsByPromise[checker.P2], name)
+		}
+	}
 }

@@ -266,7 +266,10 @@ func convertJob(source service.Job) client.Job {
 		converted.Output = source.Output
 	}
 	converted.Explanation = explainJob(converted)
-	if converted.Finding == client.FindingNotScanned {
+	if source.Correction != nil {
+		converted.Correction = convertCorrection(source.Correction)
+		converted.Explanation = explainCorrection(converted.Correction) + " " + converted.Explanation
+	} else if converted.Finding == client.FindingNotScanned {
 		result, _ := source.GetScan()
 		converted.Explanation = "The detector cannot clear this image: " + result.GetSummary() + ". " + converted.Explanation
 	}

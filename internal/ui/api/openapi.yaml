@@ -846,6 +846,14 @@ components:
         result: {description: The output if it is JSON. The built-in kinds return a Scan.}
         output: {type: string, format: byte, description: The output if it is not JSON.}
         finding: {type: string, enum: [people, nobody, hot_spots, no_hot_spots, not_scanned], description: Present if the result is a scan.}
+        correction:
+          type: object
+          description: The drones have since found the result wrong or doubtful. `result` never changes, but `finding` follows the correction.
+          required: [state, drone]
+          properties:
+            state: {type: string, enum: [doubted, disputed, corrected]}
+            drone: {type: string, description: The drone that sent the notice. It is the faulty one if the result is doubted.}
+            result: {description: "The Scan to go by: a corrected one, or a disputed one with more detections."}
         report_message_id: {type: string}
         report_withdrawn: {type: boolean}
         report:

@@ -39,7 +39,14 @@ func escapeText(text string) string {
 
 // summarizeJob keeps a scan that found nobody distinct from an image that was not scanned.
 func summarizeJob(job client.Job) string {
-	result, err := executor.ParseResult(job.Kind, job.Result)
+	if job.Correction == nil {
+		return summarizeOutcome(job)
+	}
+	return strings.ToUpper(escapeText(string(job.Correction.State))) + ", " + summarizeOutcome(job)
+}
+
+func summarizeOutcome(job client.Job) string {
+	result, err := executor.ParseResult(job.Kind, job.GetBestResult())
 	switch {
 	case err == nil && len(result.Detections) > 0:
 		return fmt.Sprintf("%s, best confidence %.0f%%", result.GetSummary(), 100*result.Detections[0].Confidence)

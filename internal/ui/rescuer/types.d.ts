@@ -171,6 +171,7 @@ interface Job {
   report_message_id?: string;
   report?: { state: string; explanation: string };
   report_withdrawn?: boolean;
+  correction?: { state: string; drone: string; result?: Job["result"] };
 }
 
 interface JobSummary { total: number; states: Record<string, number>; findings: Record<string, number> }

@@ -17,6 +17,7 @@ import (
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
+	"github.com/vuhara/swarmnet/internal/compute/workmodel"
 	"github.com/vuhara/swarmnet/internal/identity"
 	"github.com/vuhara/swarmnet/internal/net/radio"
 	"github.com/vuhara/swarmnet/internal/node/assembly"
@@ -67,6 +68,8 @@ type Options struct {
 	Adapt func(*service.Member)
 	// WrapStore may replace the store that all layers of a node use.
 	WrapStore func(store.Store) store.Store
+	// DrawDefect, if not nil, returns the defect of a scan that a drone starts. It runs on the event loop.
+	DrawDefect func(drone mesh.NodeID) workmodel.Defect
 	// StoreBytes is the capacity of the store that all nodes share. Zero selects the default.
 	StoreBytes int64
 }
@@ -196,7 +199,11 @@ func (s *Swarm) addNode(nodes *nodeset.Set, config assembly.Config) {
 		config.Store = s.Options.WrapStore(config.Store)
 	}
 	if id.IsDrone() {
-		_, _, err := nodes.AddDrone(config, executor.RunnerConfig{Mode: executor.ModeNative})
+		runnerConfig := executor.RunnerConfig{Mode: executor.ModeNative}
+		if drawDefect := s.Options.DrawDefect; drawDefect != nil {
+			runnerConfig.DrawDefect = func() workmodel.Defect { return drawDefect(id) }
+		}
+		_, _, err := nodes.AddDrone(config, runnerConfig)
 		require.NoError(s.t, err)
 		return
 	}

@@ -18,6 +18,12 @@ import { createActionButton, createLabel, createPager, createWarnings } from "./
 /** @type {Record<string, string>} the title of a scan that proves nothing, by its verdict */
 const UNSUITABLE_TITLES = { not_thermal: "Not scanned: not a thermal image", blank: "Not scanned: the image is blank" };
 /** @type {Record<string, string>} */
+const CORRECTION_TEXTS = {
+  doubted: "A faulty drone scanned this image. Scan it again.",
+  disputed: "Two drones disagree about this image. Scan it again.",
+  corrected: "Corrected: the first result for this image was wrong.",
+};
+/** @type {Record<string, string>} */
 const REPORT_STYLES = { blocked: "problem", stored: "stored", delivered: "done" };
 
 /** @type {Upload | null} */
@@ -62,14 +68,16 @@ function createExplanation({ explanation }, hasProblem) {
   return [cause && createNode("p", {}, cause), details && createNode("details.muted", {}, createNode("summary", {}, "Details"), details)];
 }
 
-/** @param {Job} job */
-function createJobCard(job) {
+/** @param {Job} committed */
+function createJobCard(committed) {
+  const job = { ...committed, result: committed.correction?.result ?? committed.result };
   const label = describeJob(job);
   const hasNoResult = label.style === "problem";
   const isScanned = job.finding && !UNSUITABLE_TITLES[job.result?.verdict ?? ""];
   return createNode(`article.card.${label.style}`, { key: job.id, "data-state": job.state },
     createLabel(label, "h3"),
     createNode("p.muted", {}, joinParts(job.name, formatTime(job.submitted_at), job.urgent && "urgent", job.late && "late")),
+    job.correction && createLabel({ style: "problem", text: CORRECTION_TEXTS[job.correction.state] }),
     job.finding === "nobody" && !job.result?.resolution_m && createNode("p.muted", {}, "The ground resolution is unknown, so a person may have been too small to detect."),
     job.finding && createWarnings(job.result?.warnings),
     isScanned && job.result ? createScanPictures(job, job.result) : createUnscannedPicture(job, isJobOpen(job) || job.state === "unknown" ? "NO RESULT" : "NOT SCANNED"),

@@ -1,0 +1,92 @@
+package service
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/compute/executor"
+	"github.com/vuhara/swarmnet/internal/protocol/job"
+	"github.com/vuhara/swarmnet/internal/protocol/message"
+)
+
+// Correction is what the drones have found out against a job's committed result, which stays in the ledger.
+type Correction struct {
+	State job.CorrectionState `json:"state"`
+	Drone mesh.NodeID         `json:"drone"` // that sent it
+	// Output, unless nil, is the result to go by. That of an undecided dispute is kept only if it has more
+	// detections, because a miss costs more than a false alarm.
+	Output []byte `json:"output,omitempty"`
+}
+
+// GetBestOutput returns the output of the job's correction, or else the committed one.
+func (j Job) GetBestOutput() []byte {
+	if j.Correction != nil && j.Correction.Output != nil {
+		return j.Correction.Output
+	}
+	return j.Output
+}
+
+// getReportedOutput returns the output that the job's latest survivor report summarizes, or would.
+func (j Job) getReportedOutput() []byte {
+	if j.ReportRevision > 0 {
+		return j.RevisedOutput
+	}
+	return j.Output
+}
+
+// getReportKey returns the idempotency key of the job's latest survivor report.
+func (j Job) getReportKey() string {
+	if j.ReportRevision > 0 {
+		return fmt.Sprintf("%s%s/%d", reportKeyPrefix, j.ID, j.ReportRevision)
+	}
+	return reportKeyPrefix + j.ID.String()
+}
+
+// handleCorrection stores received in the job's note, reports the people in it, and takes back the job's searched ground.
+// It calls confirm once all of that survives a crash. Otherwise the drone sends the correction again.
+func (r *Reporter) handleCorrection(final job.Status, received job.Correction, confirm func()) {
+	parseResult, jobs := r.service.config.Imaging.ParseResult, r.handheld.Jobs
+	committed, _ := parseResult(final.Kind, final.Output) // an output that is no scan has no detections
+	correction := &Correction{State: received.State, Drone: received.Drone}
+	var corrected executor.Result
+	if received.Output != nil {
+		corrected, _ = parseResult(final.Kind, received.Output)
+	}
+	if received.State == job.Corrected || len(corrected.Detections) > len(committed.Detections) {
+		correction.Output = received.Output
+	}
+	var isPostponed, isRevised bool
+	jobs.updateNote(final.ID, func(note *Note) {
+		if note.Correction != nil && note.Correction.State >= correction.State {
+			return
+		}
+		needsReport := correction.Output != nil && corrected.Verdict == executor.VerdictPeopleFound && newJob(final, encodeRecord(note)).ShouldReport &&
+			!note.IsReportWithdrawn && !bytes.Equal(note.RevisedOutput, correction.Output)
+		// A note follows one report at a time, so the next waits until a command post has the earlier one.
+		isPostponed = needsReport && jobs.dueKeys[final.IdempotencyKey] && !isRevised
+		if isPostponed {
+			if note.Correction == nil && correction.State == job.Corrected { // a lower state, so that it is not taken for stored
+				note.Correction = &Correction{State: job.Disputed, Drone: correction.Drone}
+			}
+			return
+		}
+		note.Correction, isRevised = correction, needsReport
+		if needsReport {
+			note.ReportRevision, note.RevisedOutput = note.ReportRevision+1, correction.Output
+			note.ReportMessageID, note.ReportCopyID, note.IsReported, note.IsReportMissed = "", "", false, false
+			jobs.setDueFlag(final.IdempotencyKey, true) // the note's sync covers it
+		}
+	}, func() {
+		jobs.waiters.notifyWaiters(final.ID.String())
+		if isRevised {
+			r.reportOutcome(final)
+		}
+		r.handheld.withdrawGround(final.ID, committed, func(err error) {
+			if !isPostponed && (err == nil || errors.Is(err, message.ErrKeyConflict)) {
+				confirm()
+			}
+		})
+	})
+}
