@@ -45,6 +45,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [A scan searches only ground at which it could see a person](ground-resolution.md)
 - [An uncertainty that covers unverified inputs](unverified-positions.md)
 - [Scans are identified by content](scan-identity.md)
+- [No single processor is trusted](untrusted-processors.md)
 
 ## Network
 
