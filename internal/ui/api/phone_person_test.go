@@ -17,6 +17,8 @@ import (
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/service"
+	"github.com/vuhara/swarmnet/internal/store"
+	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/live/inprocess"
 )
 
@@ -170,4 +172,17 @@ func TestGuestStopsGettingATeamsMessagesAfterTwelveHours(t *testing.T) {
 		f.Restart()
 		require.Len(t, decodeResponse[client.Roster](t, f.sendRequest("GET", own+"/guests?team=alpha", ""), http.StatusOK).Contacts, expectedCount, offset)
 	}
+}
+
+func TestKnownIssueCallsignIsGivenToAnotherPersonAfterALostDisk(t *testing.T) {
+	knownissue.Expect(t, "only the handheld's disk records the callsigns that it has used")
+	f := newFixture(t, inprocess.Options{})
+	first := f.pairPhone("h0", "Medic")
+	f.Options.Adapt = func(member *service.Member) { // of a lost disk, only this record matters
+		member.Store.Write(nil, store.Operation{Key: "service/phone/medic", Delete: true})
+	}
+	f.Restart()
+	f.Restart()
+	deliverContent(t, f.Connect(inprocess.CommandPost), first.Address, client.Content{Text: "for the first medic"})
+	require.Empty(t, listInbox(t, f.connectPhone(f.pairPhone("h0", "Medic"))))
 }
