@@ -77,14 +77,21 @@ const positionProperties, nadirProperties = `GpsLatitude="1" GpsLongitude="2" `,
 func TestHeightLimitsAScanWithoutAPosition(t *testing.T) {
 	for _, options := range []PrepareOptions{{}, {IsSentWhole: true}, {Camera: &thermal.Camera{Position: cameraPosition}}} {
 		for properties, expected := range map[string]Verdict{
-			`RelativeAltitude="800"`:                                          VerdictInconclusive,
-			nadirProperties + `RelativeAltitude="800"`:                        VerdictInconclusive,
-			nadirProperties + `RelativeAltitude="60"`:                         VerdictNobodyFound,
-			positionProperties + `GpsStatus="Invalid" RelativeAltitude="800"`: VerdictInconclusive,
+			`RelativeAltitude="800"`:                                                             VerdictInconclusive,
+			nadirProperties + `RelativeAltitude="800"`:                                           VerdictInconclusive,
+			nadirProperties + `RelativeAltitude="60"`:                                            VerdictNobodyFound,
+			nadirProperties + `RelativeAltitude="60" LRFStatus="Normal" LRFTargetDistance="600"`: VerdictInconclusive,
+			positionProperties + `GpsStatus="Invalid" RelativeAltitude="800"`:                    VerdictInconclusive,
 		} {
 			require.Equal(t, expected, scanWithProperties(t, properties, options).Verdict, "%s %+v", properties, options)
 		}
 	}
+}
+
+func TestLaserTargetWithoutAPositionMovesNoFootprint(t *testing.T) {
+	options := PrepareOptions{Camera: &thermal.Camera{Position: cameraPosition, HeightM: 60}}
+	result := scanWithProperties(t, nadirProperties+`RelativeAltitude="60" LRFStatus="Normal" LRFTargetDistance="60"`, options)
+	require.InDelta(t, cameraPosition.Latitude, result.Footprints[0].Outline[0].Latitude, 0.001)
 }
 
 func TestResolutionIsUnknownWithoutADirection(t *testing.T) {

@@ -43,6 +43,9 @@ func (f *frameInfo) applyCapture(options PrepareOptions) {
 	if unlocated != nil && unlocated.Pose != nil && supplied != nil && supplied.HeightM != 0 { // one without a height is approximate
 		f.Camera, f.UnlocatedCamera = new(*unlocated), nil
 		f.Camera.Position, f.Camera.PositionErrorM = supplied.Position, supplied.PositionErrorM
+		if unlocated.Target != nil && unlocated.Target.Position == (thermal.Position{}) {
+			f.Camera.Target = nil
+		}
 		f.Camera.Unverified = slices.Concat(unlocated.Unverified, supplied.Unverified)
 	}
 	f.Camera = f.Camera.FillFrom(options.Camera)

@@ -45,7 +45,7 @@ type Pose struct {
 	Roll  float64 `json:"roll"`
 }
 
-// Target is a measurement of a laser rangefinder.
+// Target is a measurement of a laser rangefinder. That of a Frame.UnlocatedCamera may have a zero Position.
 type Target struct {
 	Position
 	DistanceM float64 `json:"distance_m"`
@@ -148,8 +148,8 @@ func (m *metadata) getCamera(frame *Frame) *Camera {
 		camera.FocalLength = focalLength
 	}
 	target, distance := newPosition(m.getNumber("LRFTargetLat"), m.getNumber("LRFTargetLon")), m.getNumber("LRFTargetDistance")
-	if m.values["LRFStatus"] == "Normal" && target != nil && distance > 0 {
-		camera.Target = &Target{*target, distance}
+	if m.values["LRFStatus"] == "Normal" && (target != nil || m.position == nil) && distance > 0 {
+		camera.Target = &Target{*cmp.Or(target, &Position{}), distance}
 	}
 	return camera
 }
