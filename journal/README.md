@@ -113,6 +113,8 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [The pages: one keyed renderer, and state with one owner](page-rendering.md)
 - [The incident log: a cursor over the inbox, and responses as messages](incident-log.md)
 - [Open state: one incident log on every handheld](open-state.md)
+- [The mission log: events, a fold and one repair path](mission-log.md)
+- [An independent check of the mission log](mission-log-check.md)
 - [Findings: probability, batches and the review grid](finding-triage.md)
 - [A new command post catches up](command-post-catch-up.md)
 - [One report per watched image, and a table that stays whole](watched-directory.md)

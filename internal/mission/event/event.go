@@ -45,7 +45,7 @@ const (
 	// Status marks an event that concerns the roots in its Names and its topic. Its header has no private
 	// text, and everybody who may read one of those roots may have it.
 	Status Traits = 1 << iota
-	// Register marks an edit that replaces those of its topic and audience that have a lower Clock.
+	// Register marks an edit that replaces those of its topic, audience and Names that have a lower Clock.
 	Register
 	// Bulk marks an event that a repair transfers after all others.
 	Bulk
@@ -71,7 +71,7 @@ type Event struct {
 	// Key is the job ID of a sighting or a withdrawal, or the UID of a marker.
 	Key string
 	// Names lists the roots of a status event. A mayday or a cancellation names the latest earlier mayday of each of
-	// its author's runs, and a copy of a sighting names the original.
+	// its author's runs, a position names the open roots that it follows, and a copy of a sighting names the original.
 	Names []message.ID
 	// Except lists the maydays that a cancellation leaves open, or those among the Names of a mayday that its author knew an action to leave open.
 	Except []message.ID

@@ -53,7 +53,8 @@ func Fold(view Viewpoint, records []*event.Record) (incidents []*Incident) {
 				sightings = append(sightings, record)
 			}
 		case event.KindMessage:
-			if record.GetAuthor() != f.Self || record.Phone != "" || !f.Roster.GetContact(f.Self).IsCommandPost { // a post's own order needs no response
+			isOwn := record.GetAuthor() == f.Self || event.Intersects(f.Membership.Present, event.NewHandheldScope(record.GetAuthor())) // or its predecessor's
+			if !isOwn || record.Phone != "" || !f.Roster.GetContact(f.Self).IsCommandPost {                                             // a post's own order needs no response
 				incidents = append(incidents, f.foldMessage(record))
 			}
 		}

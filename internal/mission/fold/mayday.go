@@ -76,6 +76,7 @@ func (f *folder) foldMaydays(topic []*event.Record) (incidents []*Incident) {
 	}
 	for key, maydays := range groups.All() {
 		start := 0
+		maydays = f.moveClosedFirst(maydays)
 		for index := range maydays {
 			if index == len(maydays)-1 || f.endsIncident(maydays[index], maydays[index+1:]) {
 				incidents, start = append(incidents, f.foldEmergency(maydays[start:index+1], key.cancellation)), index+1
@@ -83,6 +84,23 @@ func (f *folder) foldMaydays(topic []*event.Record) (incidents []*Incident) {
 		}
 	}
 	return incidents
+}
+
+// moveClosedFirst puts the maydays that were ever closed, and those that are known to precede one, before the others.
+// The clock of a mayday that follows a disk loss may be lower than theirs, and it must not take their text and position.
+func (f *folder) moveClosedFirst(maydays []*event.Record) []*event.Record {
+	var closed, others []*event.Record // the latest first
+	for _, mayday := range slices.Backward(maydays) {
+		follows := func(later *event.Record) bool { return precedes(mayday.ID, later.ID, later.Names) }
+		if slices.ContainsFunc(f.decisions[mayday.ID], isClosure) || slices.ContainsFunc(closed, follows) {
+			closed = append(closed, mayday)
+		} else {
+			others = append(others, mayday)
+		}
+	}
+	sorted := append(others, closed...)
+	slices.Reverse(sorted)
+	return sorted
 }
 
 // endsIncident reports whether a closure separates mayday from later. A reopened mayday takes only one that an action has

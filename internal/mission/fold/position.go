@@ -2,6 +2,7 @@ package fold
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/vuhara/swarmnet/client"
@@ -67,12 +68,24 @@ func getValidPosition(position *client.Position) *client.Position {
 	return position
 }
 
+// findLatestPosition returns nil if the sender of record has none. A mayday takes only a position that names it, or an
+// imported one: the clock of a position from before a disk loss may exceed that of a later mayday.
+func (f *folder) findLatestPosition(record *Incident) *event.Record {
+	ids := event.ParseIDs(slices.Concat(record.MessageIDs, record.RootIDs)...)
+	for _, position := range slices.Backward(f.byTopic[event.GetPositionTopic(record.Address)]) {
+		if record.Kind != KindMayday || len(position.Names) == 0 || slices.ContainsFunc(position.Names, func(id message.ID) bool { return slices.Contains(ids, id) }) {
+			return position
+		}
+	}
+	return nil
+}
+
 // applyPosition gives a mayday or a message the position of its sender, if that is later than minClock. An open incident
 // follows the latest one. An ended one keeps endID, which its cancellation or closure names.
 func (f *folder) applyPosition(record *Incident, minClock uint64, endID message.ID) {
 	latest := f.byID[endID]
 	if record.IsOpen() {
-		latest = getLast(f.byTopic[event.GetPositionTopic(record.Address)])
+		latest = f.findLatestPosition(record)
 	}
 	if latest == nil || latest.Kind != event.KindPosition || latest.GetAddress() != record.Address || latest.Clock <= minClock {
 		return

@@ -204,7 +204,9 @@ func (l *Log) sendPosition(ctx context.Context, report service.PositionReport, r
 	var options replica.Options
 	for _, record := range records {
 		options.MinClock = max(options.MinClock, record.LocatedClock+1)
+		options.Names = append(options.Names, event.ParseIDs(record.MessageIDs...)...)
 	}
+	slices.SortFunc(options.Names, event.CompareIDs) // see event.Register
 	if err := l.sendAutomatic(ctx, request, options); err != nil {
 		return fmt.Errorf("send the position of %s: %w", report.Address(), err)
 	}

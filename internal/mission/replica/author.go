@@ -28,6 +28,8 @@ type Options struct {
 	SenderStart *client.Position
 	// KnownMaydayIDs, unless it is nil, makes a cancellation leave the sender's other open maydays open.
 	KnownMaydayIDs []string
+	// Names, unless it is nil, is the event.Event.Names of a position or of a cancellation.
+	Names []message.ID
 	// MinClock puts a position after the messages that it locates, and an update after the actions that its author knows.
 	MinClock uint64
 	// The remaining fields belong to a response. Its message carries the events of AttachedIDs and their ends, as far as they fit.
@@ -44,6 +46,14 @@ type author struct {
 	lastClock uint64
 	// cancellations holds, by phone, the latest cancellation of this run that is meant for all earlier maydays.
 	cancellations map[string]message.Request
+	// maydayIDs holds the maydays of this run. A peer supplies one again after disk damage.
+	maydayIDs map[message.ID]bool
+	// latestMaydays holds, by phone, the latest mayday of this run, unless a cancellation has followed it.
+	latestMaydays map[string]*event.Record
+}
+
+func newAuthor() author {
+	return author{cancellations: map[string]message.Request{}, maydayIDs: map[message.ID]bool{}, latestMaydays: map[string]*event.Record{}}
 }
 
 // IsCopy reports whether request repeats an earlier message, whose ID is then its Address.
@@ -82,6 +92,9 @@ func (r *Replica) Prepare(request message.Request, options Options) (message.Req
 		r.prepareMayday(t, &e, &request, options)
 	case event.KindMarker:
 		addField(&request, "version", e.Clock)
+	}
+	if options.Names != nil {
+		e.Names = options.Names
 	}
 	attached := listAttachments(t, options.AttachedIDs)
 	request.BuildEvent = func(id message.ID, sentAt time.Time) ([]byte, []store.Operation) {
@@ -142,7 +155,11 @@ func (r *Replica) listOwnMaydayEvents(t *transaction, phone string) []*event.Rec
 func (r *Replica) prepareMayday(t *transaction, e *event.Event, request *message.Request, options Options) {
 	records := r.listOwnMaydayEvents(t, e.Phone)
 	slices.SortFunc(records, func(a, b *event.Record) int { return event.Compare(&b.Event, &a.Event) })
-	earlierIDs := slices.DeleteFunc(event.ParseIDs(options.KnownMaydayIDs...), func(id message.ID) bool { return id.Sender.ID != r.self || t.getEvent(id) != nil })
+	knownIDs := event.ParseIDs(options.KnownMaydayIDs...)
+	if e.Kind == event.KindCancellation && options.KnownMaydayIDs == nil { // the links also list an event that is damaged
+		knownIDs = t.listLinkedIDs(e.GetTopic())
+	}
+	earlierIDs := slices.DeleteFunc(knownIDs, func(id message.ID) bool { return id.Sender.ID != r.self || t.getEvent(id) != nil })
 	for _, record := range records {
 		switch {
 		case record.Kind == event.KindPosition && e.Kind == event.KindCancellation:
@@ -212,10 +229,9 @@ func (r *Replica) signEvent(e event.Event, request message.Request, options Opti
 		r.author.lastClock = record.Clock
 	}
 	if e.Kind == event.KindCancellation && options.KnownMaydayIDs == nil {
-		if r.author.cancellations == nil {
-			r.author.cancellations = map[string]message.Request{}
-		}
-		r.author.cancellations[e.Phone] = request
+		r.author.cancellations[e.Phone], r.author.latestMaydays[e.Phone] = request, nil
+	} else if e.Kind == event.KindMayday {
+		r.author.maydayIDs[e.ID], r.author.latestMaydays[e.Phone] = true, record
 	}
 	encoded := event.AppendRecord(nil, record, false)
 	for _, stored := range attached {
@@ -239,16 +255,33 @@ func (r *Replica) HandleSent(status message.Status) {
 	}
 }
 
-// completeCancellation takes each new event. An own mayday from a peer or an import is from an earlier run, and thus precedes
-// every cancellation of this run. One that was meant for all earlier maydays is sent again for it. No clock decides that.
+// completeCancellation takes each new event. An own mayday of an earlier run, from a peer or an import, precedes every
+// cancellation of this run. One that was meant for all earlier maydays is sent again for that mayday alone. No clock decides that.
 func (r *Replica) completeCancellation(step *input) {
 	mayday := step.record
 	request, isCancelled := r.author.cancellations[mayday.Phone]
-	if !isCancelled || step.peer == 0 && mayday.Witness == 0 || mayday.Kind != event.KindMayday || mayday.GetAuthor() != r.self {
+	if !isCancelled || step.peer == 0 && mayday.Witness == 0 || mayday.Kind != event.KindMayday || mayday.GetAuthor() != r.self || r.author.maydayIDs[mayday.ID] {
 		return
 	}
 	if cancellation, _, _ := event.Describe(request.Content); !slices.Contains(cancellation.Except, mayday.ID) {
 		request.IdempotencyKey, request.Body, request.BuildEvent = "", setFields(request.Body, []string{"except"}, nil), nil
-		r.config.Send(request, Options{KnownMaydayIDs: []string{mayday.ID.String()}})
+		r.config.Send(request, Options{KnownMaydayIDs: []string{mayday.ID.String()}, Names: []message.ID{mayday.ID}})
+	}
+}
+
+// repeatMaydayPosition takes each new event. An own mayday or position of a lost disk may have a higher clock than every
+// event of this run. The position of this run's latest mayday is then sent again, with a clock above it.
+func (r *Replica) repeatMaydayPosition(step *input, t *transaction) {
+	earlier, latest := step.record, r.author.latestMaydays[step.record.Phone]
+	isLocating := earlier.Kind == event.KindMayday || earlier.Kind == event.KindPosition
+	if latest == nil || step.peer == 0 || !isLocating || earlier.GetAuthor() != r.self || earlier.Clock <= r.author.lastClock {
+		return
+	}
+	var mayday client.Mayday
+	if json.Unmarshal(latest.Body, &mayday) == nil && mayday.Position != nil {
+		r.author.lastClock = r.getNextClock(t, &latest.Event)
+		body := encodeJSON(event.Position{Position: mayday.Position, FixedAt: latest.SentAt})
+		content := message.Content{ContentType: event.ContentTypePosition, Urgent: true, SenderPhone: latest.Phone, Body: body}
+		r.config.Send(message.Request{Content: content, Recipients: r.config.GetRoster().GetAudience(r.self)}, Options{Names: []message.ID{latest.ID}})
 	}
 }

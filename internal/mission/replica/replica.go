@@ -146,7 +146,7 @@ type Replica struct {
 // New recovers the replica from config.Store, and registers it with config.Network.
 func New(config Config) *Replica {
 	r := &Replica{config: config, self: config.Environment.Self.ID}
-	r.sets = newSetTable(config.Store)
+	r.sets, r.author = newSetTable(config.Store), newAuthor()
 	if value, err := config.Store.Get(cursorKey); err == nil {
 		r.lastCursor = wire.NewReader(value).Uint()
 	}
@@ -325,6 +325,7 @@ func (r *Replica) commit(t *transaction) {
 		r.config.Environment.Counters["mission_events"]++
 		r.scheduleFollowUp(step, t)
 		r.completeCancellation(step)
+		r.repeatMaydayPosition(step, t)
 	}
 	for _, id := range t.ownIDs {
 		r.author.pending.Delete(id)

@@ -159,6 +159,9 @@ func (t *transaction) addLink(name string, e *event.Event) bool {
 	if e.Has(event.Register) {
 		digest := fnv.New64a()
 		digest.Write(event.AppendScopes(wire.Buffer{byte(e.Traits)}, e.Scopes))
+		for _, id := range e.Names {
+			digest.Write(event.AppendID(nil, id))
+		}
 		added.register = digest.Sum64() | 1
 	}
 	links := slices.Clone(t.getLinks(name))

@@ -26,6 +26,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/mission/incident"
 	"github.com/vuhara/swarmnet/internal/mission/roster"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/store"
 )
 
 var (
@@ -48,6 +49,8 @@ type root struct {
 	secret    string   // occurs in its body, and in no other event
 	isCancel  bool
 	isMayday  bool
+	// knownIDs holds, for a cancellation, the maydays of its person that the handheld showed.
+	knownIDs []string
 }
 
 // history is a random sequence of operations on a mission, each taken from its author's view at the time.
@@ -58,6 +61,8 @@ type history struct {
 	jobIDs  map[mesh.NodeID][]string
 	backups map[*commandPost]func()
 	nextID  int
+	// operationIndexes holds the operation during which each message was sent.
+	operationIndexes map[message.ID]int
 
 	mutex    sync.Mutex // guards the remaining fields
 	lossRate float64
@@ -67,8 +72,8 @@ type history struct {
 
 func pickItem[T any](random *rand.Rand, items []T) T { return items[random.IntN(len(items))] }
 
-// TestRandomHistoriesConverge runs three command posts and five rescuers through lost and restored disks, revocations,
-// team moves, outdated rosters, wrong clocks, partitions and lost datagrams.
+// TestRandomHistoriesConverge runs three command posts and five rescuers through lost, restored, full and damaged disks,
+// revocations, team moves, outdated rosters, wrong clocks, partitions and lost datagrams.
 func TestRandomHistoriesConverge(t *testing.T) {
 	for offset := range *historyCount {
 		seed := *firstHistorySeed + offset
@@ -78,6 +83,7 @@ func TestRandomHistoriesConverge(t *testing.T) {
 				h := newHistory(t, seed)
 				for index := range operationCount {
 					h.runOperation(index)
+					h.recordSentMessages(index)
 					h.deliverRandomly()
 				}
 				h.heal()
@@ -90,7 +96,7 @@ func TestRandomHistoriesConverge(t *testing.T) {
 func newHistory(t *testing.T, seed uint64) *history {
 	h := &history{
 		mission: newMission(t), random: rand.New(rand.NewPCG(seed, 1)), jobIDs: map[mesh.NodeID][]string{}, backups: map[*commandPost]func(){}, nextID: 8,
-		loss: rand.New(rand.NewPCG(seed, 2)), received: map[mesh.NodeID]map[string]bool{},
+		loss: rand.New(rand.NewPCG(seed, 2)), received: map[mesh.NodeID]map[string]bool{}, operationIndexes: map[message.ID]int{},
 	}
 	h.lossRate = pickItem(h.random, []float64{0, 0.02, 0.2})
 	h.checkDatagram = func(_, destination mesh.NodeID, payload []byte) bool {
@@ -143,12 +149,20 @@ func (h *history) sendRoot(sender *commandPost, phone string, payload any, secre
 	if _, err := contacts.AddressMessage(contacts.GetPhone(sender.self, phone), addresses); addresses != nil && err != nil {
 		return
 	}
-	sent := &root{id: event.ParseIDs(h.send(sender, phone, payload, addresses...))[0], phone: phone, addresses: addresses, secret: secret}
-	if addresses == nil {
-		sent.addresses = []string{client.AddressCommandPost, client.AddressTeamPrefix + sender.GetContact().Team}
-	}
+	sent := &root{phone: phone, addresses: addresses, secret: secret}
 	if mayday, isMayday := payload.(client.Mayday); isMayday {
 		sent.isMayday, sent.isCancel = !mayday.Cancel, mayday.Cancel
+	}
+	if sent.isCancel {
+		for _, record := range listAllIncidents(sender, phone) {
+			if record.Kind == fold.KindMayday && record.Address == contacts.GetPhone(sender.self, phone).Address() {
+				sent.knownIDs = append(sent.knownIDs, record.MessageIDs...)
+			}
+		}
+	}
+	sent.id = event.ParseIDs(h.send(sender, phone, payload, addresses...))[0]
+	if addresses == nil {
+		sent.addresses = []string{client.AddressCommandPost, client.AddressTeamPrefix + sender.GetContact().Team}
 	}
 	h.roots = append(h.roots, sent)
 }
@@ -157,7 +171,7 @@ func (h *history) runOperation(index int) {
 	rescuer, post, anybody := h.pickNode(false), h.pickNode(true), pickItem(h.random, h.listNodes())
 	phone, secret := pickItem(h.random, []string{"", "", "", "Ana"}), fmt.Sprintf("secret-%d-", index)
 	position := getPositionEast(float64(9*h.random.IntN(12)), pickItem(h.random, []float64{2, 5, 12}))
-	switch kind := h.random.IntN(100); {
+	switch kind := h.random.IntN(108); {
 	case kind < 12:
 		h.sendRoot(rescuer, phone, client.Mayday{Text: secret, Position: pickItem(h.random, []*client.Position{nil, getPositionEast(float64(100*index), 0)})}, secret, h.pickAddresses()...)
 	case kind < 17:
@@ -193,6 +207,14 @@ func (h *history) runOperation(index int) {
 		h.replaceNode(anybody)
 	case kind < 95:
 		h.publishRoster()
+	case kind < 98:
+		h.damageOwnMayday(rescuer)
+	case kind < 101:
+		anybody.applyChange(func() { anybody.writeErr = pickItem(h.random, []error{nil, store.ErrFull}) })
+	case kind < 103: // the handheld sends before any repair, with a clock that is behind
+		h.clockSteps[rescuer.self] -= 3 * time.Hour
+		h.eraseDisk(rescuer)
+		h.sendRoot(rescuer, "", client.Mayday{Text: secret, Position: getPositionEast(float64(100*index), 0)}, secret, allHands)
 	default:
 		sides := make([][]*commandPost, 3)
 		for _, p := range h.listNodes() {
@@ -202,6 +224,26 @@ func (h *history) runOperation(index int) {
 		h.connect(sides[:1+h.random.IntN(3)]...)
 	}
 	time.Sleep(time.Duration(h.random.IntN(4000)) * time.Millisecond)
+}
+
+func (h *history) recordSentMessages(operationIndex int) {
+	for _, sent := range h.listAllSent() {
+		if _, isRecorded := h.operationIndexes[sent.ID]; !isRecorded {
+			h.operationIndexes[sent.ID] = operationIndex
+		}
+	}
+}
+
+// damageOwnMayday damages the record of the latest mayday of sender that every handheld has, and lets sender find that.
+func (h *history) damageOwnMayday(sender *commandPost) {
+	for _, sent := range slices.Backward(h.roots) {
+		key := getEventKey(sent.id)
+		if sent.isMayday && sent.id.Sender.ID == sender.self && !slices.ContainsFunc(h.listNodes(), func(p *commandPost) bool { return p.listKeys(key) == nil }) {
+			sender.setRecordError(key, store.ErrCorrupt)
+			require.NoError(h.t, sender.log.RequestCatchUp(h.t.Context()))
+			return
+		}
+	}
 }
 
 // changeRoster lets some handhelds keep their roster.
@@ -280,9 +322,13 @@ func (h *history) heal() {
 	h.mutex.Lock()
 	h.lossRate = 0
 	h.mutex.Unlock()
+	for _, p := range h.listNodes() {
+		p.applyChange(func() { p.writeErr = nil })
+	}
 	h.publishRoster()
 	h.connect(h.listNodes())
 	h.settle(5 * time.Minute)
+	h.recordSentMessages(operationCount)
 }
 
 // isMember reports whether address includes the handheld id now or, with includesPast, at any time. It does not use package event.
@@ -442,11 +488,17 @@ type lazyText func() string
 
 func (f lazyText) String() string { return f() }
 
-// describe lists the events of record, and whether p has each.
+// describe lists the events of record and of the incidents in which p shows its roots, and whether p has each.
 func (o *oracle) describe(p *commandPost, record *fold.Incident) lazyText {
 	return func() string {
 		text := fmt.Sprintln(record.ID, record.State, record.Status, record.AssigneeAddress, record.MessageIDs)
-		for _, id := range event.ParseIDs(record.MessageIDs...) {
+		ids := record.MessageIDs
+		for _, shown := range listAllIncidents(p, "") {
+			if hasCommonMessage(shown, record) {
+				text, ids = text+fmt.Sprintln("shown:", shown.State, shown.Status, shown.AssigneeAddress, shown.MessageIDs), slices.Concat(ids, shown.MessageIDs)
+			}
+		}
+		for _, id := range event.ParseIDs(slices.Compact(slices.Sorted(slices.Values(ids)))...) {
 			for _, other := range slices.SortedFunc(maps.Values(o.sent), func(a, b *event.Record) int { return event.Compare(&a.Event, &b.Event) }) {
 				if other.ID == id || concerns(other, o.sent[id]) {
 					text += fmt.Sprintln(other.ID, other.Kind, other.Clock, other.Status, other.AssigneeAddress, other.ActionID, o.addresses[other.ID], "held:", o.held[p.self][other.ID] != nil, "surviving:", o.surviving[other.ID] != nil)
@@ -462,6 +514,7 @@ func (h *history) check() {
 	for _, p := range h.listNodes() {
 		o.checkView(p)
 		o.checkPrivacy(p)
+		o.checkShownMaydays(p)
 	}
 	o.checkPostsAgree()
 	o.checkAssignments()
@@ -592,7 +645,8 @@ func (o *oracle) checkAssignments() {
 			index := slices.IndexFunc(cards, func(card *fold.Incident) bool { return hasCommonMessage(card, record) })
 			require.GreaterOrEqual(o.t, index, 0, "%s has no card for %s", p.self, o.describe(p, record))
 			destination := cmp.Or(cards[index].Briefing.SenderPosition, cards[index].Briefing.Position)
-			require.False(o.t, record.Kind != fold.KindSurvivor && fold.HasMoved(record.GetDestination(), destination), "%s is sent elsewhere for %s", p.self, o.describe(p, record))
+			require.False(o.t, record.Kind != fold.KindSurvivor && fold.HasMoved(record.GetDestination(), destination),
+				"%s is sent to %v by %s instead of %v by %s for %s", p.self, destination, cards[index].PositionID, record.GetDestination(), record.PositionID, o.describe(p, record))
 		}
 		for _, card := range cards {
 			shown := slices.DeleteFunc(slices.Clone(records), func(record *fold.Incident) bool { return !hasCommonMessage(card, record) })
@@ -624,6 +678,46 @@ func (o *oracle) checkMaydays() {
 				})
 				return later.id.Sender.ID == mayday.id.Sender.ID && later.phone == mayday.phone && (later.isCancel || later.isMayday && isClosed)
 			}), "%s has ended the mayday %s", p.self, mayday.id)
+		}
+	}
+}
+
+// checkShownMaydays does not use the fold. It requires that p shows each mayday that it has to the addressees, that a
+// cancellation or a closure ends it, and that an open one has no text or position from before it.
+func (o *oracle) checkShownMaydays(p *commandPost) {
+	held, records := o.held[p.self], slices.Concat(listAllIncidents(p, ""), listAllIncidents(p, "Ana"))
+	isClosed := func(id message.ID) bool {
+		var winner *event.Record
+		for _, action := range held {
+			if action.Kind == event.KindAction && slices.Contains(action.Names, id) && (winner == nil || event.Compare(&action.Event, &winner.Event) > 0) {
+				winner = action
+			}
+		}
+		return winner != nil && winner.Status == client.ResponseClosed
+	}
+	for _, mayday := range o.roots {
+		if !mayday.isMayday || held[mayday.id] == nil || !o.isAnyMember(p.self, o.addresses[mayday.id], false) {
+			continue
+		}
+		index := slices.IndexFunc(records, func(record *fold.Incident) bool { return slices.Contains(record.MessageIDs, mayday.id.String()) })
+		require.GreaterOrEqual(o.t, index, 0, "%s does not show the mayday %s", p.self, mayday.id)
+		record := records[index]
+		if !record.IsOpen() {
+			continue
+		}
+		ids := event.ParseIDs(record.MessageIDs...)
+		openIDs := slices.DeleteFunc(slices.Clone(ids), isClosed)
+		require.NotEmpty(o.t, openIDs, "%s ignores the closure of %s", p.self, o.describe(p, record))
+		require.False(o.t, slices.ContainsFunc(o.roots, func(later *root) bool {
+			return held[later.id] != nil && slices.Contains(later.knownIDs, mayday.id.String())
+		}), "%s ignores the cancellation of %s", p.self, o.describe(p, record))
+		compareOperations := func(a, b message.ID) int { return cmp.Compare(o.operationIndexes[a], o.operationIndexes[b]) }
+		hasAction := slices.ContainsFunc(record.Actions, func(action fold.Action) bool { return slices.Contains(action.MessageIDs, mayday.id.String()) })
+		if !hasAction && len(openIDs) == 1 && openIDs[0] == mayday.id && slices.MaxFunc(ids, compareOperations) == mayday.id {
+			require.Equal(o.t, mayday.id, ids[len(ids)-1], "%s shows a closed mayday as the latest of %s", p.self, o.describe(p, record))
+		}
+		if record.PositionID != (message.ID{}) {
+			require.LessOrEqual(o.t, compareOperations(slices.MinFunc(ids, compareOperations), record.PositionID), 0, "%s shows a position from before %s", p.self, o.describe(p, record))
 		}
 	}
 }

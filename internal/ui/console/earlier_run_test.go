@@ -1,0 +1,137 @@
+package console
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/base/wire"
+	"github.com/vuhara/swarmnet/internal/mission/event"
+	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/store"
+	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
+)
+
+func TestMaydayThatAPeerSuppliesAgainIsNotCancelled(t *testing.T) {
+	runMission(t, func(m *mission) {
+		sender := m.nodes[1]
+		m.send(sender, "", client.Mayday{Text: "radio check"}, allHands)
+		m.send(sender, "", client.Mayday{Cancel: true}, allHands)
+		id := m.send(sender, "", client.Mayday{Text: "trapped"}, allHands)
+		m.deliverAll()
+		sender.setRecordError(getEventKey(event.ParseIDs(id)[0]), store.ErrCorrupt)
+		m.respond(m.nodes[0], id, client.ResponseAssigned, "h3")
+		m.deliverAll()
+		for _, p := range m.listNodes() {
+			require.True(m.t, listOpenMessages(p)[id], p.self.String())
+		}
+	})
+}
+
+func TestCancellationEndsAMaydayWhoseRecordIsDamaged(t *testing.T) {
+	runMission(t, func(m *mission) {
+		sender := m.nodes[1]
+		id := m.send(sender, "", client.Mayday{Text: "trapped"}, allHands)
+		m.deliverAll()
+		sender.setRecordError(getEventKey(event.ParseIDs(id)[0]), store.ErrCorrupt)
+		m.send(sender, "", client.Mayday{Cancel: true}, allHands)
+		m.restart(sender)
+		m.deliverAll()
+		m.requireNothingOpen(m.listNodes()...)
+	})
+}
+
+func TestCompletedCancellationSparesALaterMaydayThatIsClosed(t *testing.T) {
+	runMission(t, func(m *mission) {
+		post, sender := m.nodes[0], m.nodes[1]
+		m.send(sender, "", client.Mayday{Text: "radio check"}, client.AddressCommandPost)
+		m.deliverAll()
+		m.eraseDisk(sender)
+		m.send(sender, "", client.Mayday{Cancel: true}, allHands)
+		id := m.send(sender, "", client.Mayday{Text: "trapped"}, client.AddressCommandPost)
+		m.deliver(getLastSent(sender), post)
+		m.respond(post, id, client.ResponseClosed, "")
+		m.deliver(getLastSent(post), sender)
+		m.deliverAll()
+		m.respond(post, id, client.ResponseAcknowledged, "")
+		m.deliverAll()
+		require.True(m.t, listOpenMessages(post)[id])
+	})
+}
+
+// sendMaydayAfterDiskLoss ends an assigned mayday of h1 as end says. h1 then loses its disk, its fix and an hour of its
+// clock, and sends a mayday from 2,000 m east.
+func (m *mission) sendMaydayAfterDiskLoss(end string) (id string) {
+	sender := m.nodes[1]
+	m.moveSender(100)
+	earlierID := m.assignAndMoveMayday(allHands)
+	m.deliverAll()
+	switch end {
+	case "closed":
+		m.respond(m.nodes[0], earlierID, client.ResponseClosed, "")
+	case "cancelled":
+		m.send(sender, "", client.Mayday{Cancel: true}, allHands)
+	}
+	m.deliverAll()
+	sender.applyChange(func() { sender.ownPosition = nil })
+	m.clockSteps[sender.self] = -time.Hour
+	m.eraseDisk(sender)
+	return m.send(sender, "", client.Mayday{Text: "trapped", Position: getPositionEast(2000, 0)}, allHands)
+}
+
+func TestMaydayAfterADiskLossTakesNothingFromAnEndedOne(t *testing.T) {
+	for _, end := range []string{"closed", "cancelled"} {
+		t.Run(end, func(t *testing.T) {
+			runMission(t, func(m *mission) {
+				id := m.sendMaydayAfterDiskLoss(end)
+				m.deliver(getLastSent(m.nodes[1]), m.nodes[0])
+				m.deliverAll(m.nodes[1])
+				for _, p := range []*commandPost{m.nodes[0], m.nodes[2], m.nodes[firstPost]} {
+					record := p.listIncidents("status=open")[0]
+					require.Equal(m.t, []any{id, "trapped", getPositionEast(2000, 0)}, []any{record.ID, record.Text, record.GetDestination()}, p.self.String())
+				}
+			})
+		})
+	}
+}
+
+func TestAssigneeGetsThePositionOfAMaydayAfterADiskLoss(t *testing.T) {
+	runMission(t, func(m *mission) {
+		m.sendMaydayAfterDiskLoss("open")
+		m.requireDestination(2000)
+	})
+}
+
+func TestKnownIssueRestartForgetsWhatFollowedALostDisk(t *testing.T) {
+	knownissue.Expect(t, "only the run that sent a mayday or a cancellation knows that it follows the events of a lost disk")
+	t.Run("mayday", func(t *testing.T) {
+		runMission(t, func(m *mission) {
+			m.sendMaydayAfterDiskLoss("open")
+			m.restart(m.nodes[1])
+			m.requireDestination(2000)
+		})
+	})
+	t.Run("cancellation", func(t *testing.T) {
+		runMission(t, func(m *mission) {
+			sender := m.nodes[1]
+			m.send(sender, "", client.Mayday{Text: "trapped"}, allHands)
+			m.deliverAll()
+			m.eraseDisk(sender)
+			m.send(sender, "", client.Mayday{Cancel: true}, allHands)
+			m.restart(sender)
+			m.deliverAll()
+			m.requireNothingOpen(m.listNodes()...)
+		})
+	})
+}
+
+func getLastSent(p *commandPost) message.Status {
+	sent := p.listSent()
+	return sent[len(sent)-1]
+}
+
+func getEventKey(id message.ID) string {
+	return string(event.AppendID(wire.Buffer("mission/event/"), id))
+}
