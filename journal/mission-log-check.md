@@ -27,6 +27,7 @@ The oracle still trusts the fold for the grouping of sightings and for markers.
 | After a disk loss with a clock that is behind, a new mayday showed the text and position of a closed one | The fold ordered unrelated maydays by clock | Those that were ever closed come first |
 | In the same case it took the last position of a cancelled emergency | The highest clock held | A position names its maydays |
 | In the same case an open earlier mayday kept the assignee at its position | As above | The sender repeats the new position with a higher clock |
+| A new member of a formerly assigned team got an imported private mayday | A former assignee offered it in the assignment's set, and a post keeps an imported event in any set that brings it | The post indexes the root again, which removes it from an ended assignment's set |
 | The replacement of a post listed its predecessor's orders as new urgent messages | Only the handheld's own ID counted as the author | The predecessors count too |
 
 Wrong guesses:

@@ -221,8 +221,11 @@ func (t *transaction) addEvent(step *input) {
 	}
 	// A peer may have derived a set from events that this replica lacks, and witnesses infer different scopes.
 	// Keeping the event in that set makes the two sets equal. Only an assignment's set can lose an event.
-	if via := step.audience; via != nil && (via.isStatus && stored.Has(event.Status) || !via.isStatus && stored.Body != nil && (stored.Witness != 0 || stored.isInSet(*via))) {
+	if via := step.audience; via != nil && (via.isStatus && stored.Has(event.Status) || !via.isStatus && added.Body != nil && stored.Body != nil && (stored.Witness != 0 || stored.isInSet(*via))) {
 		t.writeItem(stored, *via)
+		if stored.Witness != 0 && !stored.Has(event.Status) { // via may be the set of an assignment that has ended
+			t.indexRoot(stored)
+		}
 	}
 }
 

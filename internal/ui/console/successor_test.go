@@ -1,8 +1,12 @@
 package console
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -48,18 +52,30 @@ func TestAssigneeKeepsACardUntilBothFindingsOfAnAssignmentAreClosed(t *testing.T
 }
 
 func TestNewMemberOfAFormerlyAssignedTeamGetsNoPrivateText(t *testing.T) {
-	runMission(t, func(m *mission) {
-		id := m.send(m.nodes[1], "", client.Mayday{Text: privateText}, client.AddressCommandPost)
-		for _, assignee := range []string{"south", "h2"} {
-			m.deliverAll()
-			m.respond(m.nodes[0], id, client.ResponseAssigned, assignee)
-		}
-		m.deliverAll()
-		member := m.enroll(roster.Contact{ID: mesh.HandheldID(7), Callsign: "medic", Team: "south"})
-		m.deliverAll()
-		require.True(m.t, canReadText(m.nodes[3], "", privateText))
-		m.requireTextNotReceived(member, privateText)
-	})
+	for _, isImported := range []bool{false, true} {
+		t.Run(fmt.Sprint("imported ", isImported), func(t *testing.T) {
+			runMission(t, func(m *mission) {
+				post, former := m.nodes[0], m.nodes[3]
+				id := m.send(m.nodes[1], "", client.Mayday{Text: privateText}, client.AddressCommandPost)
+				m.deliverAll()
+				for _, p := range m.listNodes() {
+					if isImported {
+						m.restartFromThirdFormat(p)
+					}
+				}
+				m.respond(post, id, client.ResponseAssigned, "south")
+				m.deliverAll()
+				m.respond(post, id, client.ResponseAssigned, "h2")
+				m.deliverAll(former)
+				m.connect(m.listNodes()) // former offers the mayday before it learns of the reassignment
+				time.Sleep(time.Minute)
+				member := m.enroll(roster.Contact{ID: mesh.HandheldID(7), Callsign: "medic", Team: "south"})
+				m.deliverAll()
+				require.True(m.t, canReadText(former, "", privateText))
+				m.requireTextNotReceived(member, privateText)
+			})
+		})
+	}
 }
 
 func TestOverruledAssigneeIsTold(t *testing.T) {
@@ -77,5 +93,53 @@ func TestOverruledAssigneeIsTold(t *testing.T) {
 		require.Len(m.t, alerts.Answered, 1)
 		require.Equal(m.t, "h2", alerts.Answered[0].Assignee)
 		require.Empty(m.t, listAssignments(overruled))
+	})
+}
+
+// An outsider sends each repair packet of the others to every handheld as its own, and gets each one too.
+func TestOutsiderThatReplaysARepairGetsAndShowsNoPrivateText(t *testing.T) {
+	runMission(t, func(m *mission) {
+		type datagram struct {
+			origin  mesh.NodeID
+			payload []byte
+		}
+		var mutex sync.Mutex
+		var captured, answers []datagram
+		outsider := m.nodes[3]
+		m.checkDatagram = func(origin, destination mesh.NodeID, payload []byte) bool {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if destination == outsider.self {
+				answers = append(answers, datagram{origin, payload})
+			} else if origin != outsider.self {
+				captured = append(captured, datagram{origin, payload})
+			}
+			return false
+		}
+		for _, address := range []string{client.AddressCommandPost, "team", "h2"} {
+			m.send(m.nodes[1], "", client.Mayday{Text: privateText}, address)
+		}
+		for _, index := range []int{0, 2, 1} { // their repairs request and carry every event
+			m.deliverAll()
+			m.eraseDisk(m.nodes[index])
+		}
+		m.deliverAll()
+		hasText := func(sent datagram) bool { return bytes.Contains(sent.payload, []byte(privateText)) }
+		mutex.Lock()
+		replayed := slices.Clone(captured)
+		mutex.Unlock()
+		require.True(m.t, slices.ContainsFunc(replayed, hasText))
+		m.connect(m.listNodes())
+		for _, sent := range replayed {
+			outsider.applyChange(func() { outsider.process.handler(mesh.Peer{ID: sent.origin}, sent.payload) })
+			for _, p := range m.listNodes() {
+				m.sendDatagram(mesh.Peer{ID: outsider.self}, p.self, sent.payload)
+			}
+		}
+		m.deliverAll()
+		mutex.Lock()
+		defer mutex.Unlock()
+		require.False(m.t, slices.ContainsFunc(answers, func(sent datagram) bool { return sent.origin != outsider.self && hasText(sent) }))
+		m.requireTextNotReceived(outsider, privateText)
 	})
 }
