@@ -52,7 +52,7 @@ func (t *Ticket) Refuse(status Status) (Status, bool) {
 		return status, false
 	}
 	t.state = ticketRefused
-	status.State, status.Reason, status.Ticket = Refused, cmp.Or(t.reason, ReasonOverloaded), nil
+	status.State, status.Reason, status.Ticket, status.IsOverdue = Refused, cmp.Or(t.reason, ReasonOverloaded), nil, false
 	status.Detail, status.RetryAfter = reasonDetails[status.Reason], max(t.retryAfter, minRetryAfter)
 	return status, true
 }

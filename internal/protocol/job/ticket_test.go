@@ -61,6 +61,12 @@ func TestTicketRefusesWhileTheDiskAndTheLoopAreStalled(t *testing.T) {
 	require.Equal(t, ReasonNoCoverage, s.waitForState(id, time.Minute, State.IsFinal).Reason)
 }
 
+func TestRefusedJobIsNotOverdue(t *testing.T) {
+	status, isRefused := (&Ticket{}).Refuse(Status{State: Pending, IsOverdue: true})
+	require.True(t, isRefused)
+	require.False(t, status.IsOverdue)
+}
+
 func TestRefusalCountsFromTheClientsRequest(t *testing.T) {
 	s, request := newTestSwarm(t, 2), newRequest()
 	s.Isolate(mesh.HandheldID(0))
