@@ -41,6 +41,8 @@ so it was probably a false alarm, whose correction sends no report; the report c
 
 The known image is far more sensitive than a result, because its output has every proposed box. Of 50 seeds each, it showed 50, 50 and 47 at one flipped bit in 1,000, 10,000 and 100,000 activations.
 
+The known image has the same output with the AVX-512, AVX2, portable and arm64 kernels, the last under QEMU. There, 19 inputs that amd64 had prepared also passed their pixel checksums and gave the same results.
+
 ## Cost
 
 `swarmnet simulate peak --duration 40s --seed N`, with repeats and known images off and on. The checksums take no virtual time.
@@ -49,9 +51,12 @@ The known image is far more sensitive than a result, because its output has ever
 |---|---|---|---|---|
 | 1 | 245, 244 | 425, 429 | 18,390 and 5,062 | 4.2, 4.8 |
 | 2 | 246, 246 | 431, 429 | 18,210 and 5,311 | 4.4, 4.8 |
+| 3 | 246, 246 | 439, 442 | 18,443 and 4,569 | 4.4, 4.8 |
 
-A repeat runs only while no job has an open execution, not even one that waits for its input, and in pieces of 10 ms. A new job's first piece needs 56 rows, which take about 22 ms to arrive, so the wait mostly hides behind the upload.
-The price is idle time that repeats do not get. Letting them fill those gaps too was not tried. Repeats nearly double the processor time of scans. That was not measured on real processes at peak load.
+The p99 changes by +0.9%, −0.5% and +0.7%. A repeat runs only while no job has an open execution, not even one that waits for its input, and in pieces of 10 ms. A new job's first piece needs 56 rows, which take about 22 ms to arrive, so the wait mostly hides behind the upload.
+The price is idle time that repeats do not get. Letting them fill those gaps too was not tried. Repeats nearly double the processor time of scans.
+On real processes (`bench small-host`, which has peak.yaml's load per drone; two pairs of simultaneous runs on a busy host), a drone used 0.067 and 0.068 cores with both off, and 0.073 and 0.075 with both on.
+Its peak memory rose from 65 to 77 MB, and the job p99 was 428 and 441 ms against 437 and 414. The full peak.yaml was not run on real processes.
 
 ## Options
 
@@ -69,6 +74,7 @@ The price is idle time that repeats do not get. Letting them fill those gaps too
 
 - **An excluded drone has nothing more to do.** It remains a standby, so the results of its partners had no checker at all. With two faulty drones in one pair, a wrong result stayed uncorrected. It now sends those inputs to its neighbors.
 - **The least loaded neighbor is the best third drone.** No load shows these scans, so all of them went to the first idle neighbor, at a rank above its own repeats. It did not run one urgent repeat in 30 s. The neighbor is now random, and a scan without a suspicion is idle work there.
+- **The input is still there at the receipt.** A result replaces it in custody as soon as one report goes unanswered, which a slow disk or one lost packet causes. The drone now keeps its own reference.
 - **The error text can cross the process boundary.** An input's metadata can carry any error text, so a handheld could have imitated "the weights have changed". Failed checks now travel as a code.
 - **The simulator's random outputs must go.** They prove that a result is committed once. The comparison goes through `Summarize`, which leaves the random number out there, so the fault trials keep that proof and run repeats too.
 

@@ -60,7 +60,7 @@ func (s *scheduler) feedInputs() {
 
 // handleInput notes that t's input is complete.
 func (s *scheduler) handleInput(t *task, now time.Duration) {
-	t.readyAt, t.hasInput = now, true
+	t.readyAt, t.input = now, t.copy.Body
 	if t.execution != nil && &t.execution.input[0] != &t.copy.Body[0] {
 		s.stopExecution(t) // custody has replaced the partial input by a whole one
 	}
@@ -213,7 +213,10 @@ func (s *scheduler) finishExecution(t *task, computed outcome, now time.Duration
 func (s *scheduler) setResult(t *task, finished *result) {
 	s.stopExecution(t)
 	s.dequeueTask(t)
-	t.role, t.result, t.split = roleFinished, finished, split{}
+	if s.verifier != nil {
+		s.verifier.keepInput(t)
+	}
+	t.role, t.result, t.split, t.input = roleFinished, finished, split{}, nil
 }
 
 // collectWork returns the processor time that executions have used since the last call.

@@ -16,7 +16,7 @@ const (
 	// It is twice the time in which a fault in one scan of ten must be found.
 	recentDuration = time.Minute
 	maxRecentScans = 2048
-	// maxRepeatBytes bounds the inputs that wait for a repeat. One input may exceed it.
+	// maxRepeatBytes bounds the inputs that wait for a repeat, and also those that wait for a receipt. One input may exceed it.
 	maxRepeatBytes = 4 << 20
 )
 
@@ -54,8 +54,7 @@ func (o *ownOutputs) getMissingPart() Part {
 type provenance struct {
 	own      ownOutputs
 	partners []mesh.NodeID // the other drones that may have contributed
-	// hasInput reports that the copy's body is the complete input while its revision is 0, also after its removal.
-	hasInput bool
+	input    []byte        // from its completion until the task has a result
 	// hasMismatched reports that an execution ended with ErrInputMismatch.
 	hasMismatched bool
 }
@@ -85,10 +84,12 @@ type recentScan struct {
 
 // repeatTable holds a drone's recent scans and its repeats.
 type repeatTable struct {
-	recentScans ordered.Map[ID, *recentScan]
-	waiting     []*recentScan // for a repeat, the oldest first
-	repeated    *recentScan   // nil unless a repeat is open
-	repeat      Execution
+	// finishedInputs holds the inputs of the tasks that have a result, because that soon replaces them in custody.
+	finishedInputs ordered.Map[ID, []byte]
+	recentScans    ordered.Map[ID, *recentScan]
+	waiting        []*recentScan // for a repeat, the oldest first
+	repeated       *recentScan   // nil unless a repeat is open
+	repeat         Execution
 }
 
 // handleCheckError acts on the error of an execution that is not a job's own. It may be nil.
@@ -110,8 +111,30 @@ func (v *verifier) handleExecution(t *task, part Part, output []byte, err error)
 	}
 }
 
-// handleReceipt keeps what is needed to verify the committed result of t, which is being removed.
-func (v *verifier) handleReceipt(t *task, receipt []byte) {
+// keepInput takes the input of t, which has a result, and drops the oldest that exceed maxRepeatBytes.
+func (v *verifier) keepInput(t *task) {
+	if t.input == nil || v.config.Tuning.DisableRepeats {
+		return
+	}
+	totalBytes := len(t.input)
+	for _, input := range v.finishedInputs.All() {
+		totalBytes += len(input)
+	}
+	for id, input := range v.finishedInputs.All() {
+		if totalBytes > maxRepeatBytes {
+			totalBytes -= len(input)
+			v.finishedInputs.Delete(id)
+		}
+	}
+	v.finishedInputs.Set(t.id, t.input)
+}
+
+// handleRemoval keeps what is needed to verify the committed result of t. The receipt may be empty.
+func (v *verifier) handleRemoval(t *task, receipt []byte) {
+	if v.finishedInputs.Has(t.id) {
+		t.input = v.finishedInputs.Get(t.id)
+		v.finishedInputs.Delete(t.id)
+	}
 	committed := readOutcome(wire.NewReader(receipt))
 	if committed.state != Succeeded || v.recentScans.Has(t.id) {
 		return
@@ -138,8 +161,8 @@ func (v *verifier) handleReceipt(t *task, receipt []byte) {
 		status, isKnown := v.getKindStatus(drone, t.kind)
 		return isKnown && status.buildID != v.buildID
 	})
-	if t.copy.Revision == 0 && t.hasInput && !hasOtherBuild && !v.config.Tuning.DisableRepeats {
-		scan.input = t.copy.Body
+	if t.input != nil && !hasOtherBuild && !v.config.Tuning.DisableRepeats {
+		scan.input = t.input
 		v.compareOutputs(scan)
 	}
 }

@@ -206,6 +206,24 @@ func TestCorrectionOutlastsAnAbsentRequesterAndARestart(t *testing.T) {
 	}
 }
 
+func TestResultIsRepeatedAfterItHasReplacedTheInputInCustody(t *testing.T) {
+	s := newVerifiedSwarm(t, 3, Tuning{Split: SplitNever})
+	status := s.runJob(func(holder, _ mesh.NodeID) {
+		s.corruptScans(holder, isAnyTask)
+		s.Isolate(mesh.HandheldID(0))
+		s.Run(time.Second)
+		for _, t := range s.drones[holder].worker.tasks.All() {
+			require.Positive(s.t, t.copy.Revision)
+		}
+		s.ConnectAll()
+	})
+	s.Run(3 * time.Second)
+	assert.Equal(t, Corrected, s.corrections[status.ID].State)
+	for id, drone := range s.drones {
+		assert.Zero(t, drone.worker.scheduler.verifier.finishedInputs.Len(), id)
+	}
+}
+
 func TestFailedCheckCommitsNoWrongResult(t *testing.T) {
 	for _, cause := range []error{ErrInputMismatch, ErrCorruptWeights} {
 		s := newVerifiedSwarm(t, 2, Tuning{DisableRepeats: true, Split: SplitAlways})

@@ -244,11 +244,11 @@ func (w *Worker) removeTask(t *task, receipt []byte) {
 	w.scheduler.crashes.forgetTask(t)
 	w.dequeueTask(t)
 	w.tasks.Delete(t.id)
+	if v := w.scheduler.verifier; v != nil {
+		v.handleRemoval(t, receipt)
+	}
 	if len(receipt) > 0 {
 		w.attributeFailure(t, receipt)
-		if v := w.scheduler.verifier; v != nil {
-			v.handleReceipt(t, receipt)
-		}
 		id := t.copy.ID // the callback must not keep the input in memory
 		w.tombstones.addTombstone(t.id, receipt, func(err error) {
 			if err == nil {
