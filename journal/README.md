@@ -133,6 +133,9 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [A smaller and faster simulator](simulator-speed.md)
 - [Real files in the simulator](simulator-real-files.md)
 - [Scenarios for a disaster's faults](disaster-scenarios.md)
+- [A frame-level model of Wi-Fi](wifi-model.md)
+- [Default settings of the Wi-Fi radios](wifi-defaults.md)
+- [The baseline on Wi-Fi](wifi-baseline.md)
 - [Review of the Wi-Fi model](wifi-model-review.md)
 - [Radios that share the air](shared-air.md)
 - [One upload for both copies: broadcast or overheard](one-upload.md)
