@@ -36,11 +36,22 @@ The first oracle with no exemption failed most seeds. Many of those failures wer
 - After a clock had stepped back, a position never followed its urgent message, and the sender repeated it every 5 s.
 - The notice about an unpaired assignee quoted the private text to the owner of that handheld.
 
+Afterwards, 4 of 4,600 histories failed (seeds from 1000, 2000 and 20000). Goroutine scheduling varies, so a seed does not always repeat its failure.
+
+| Seed | Failure | Cause |
+|---|---|---|
+| 3094 | An assignee had a position that the post lacked. | Only a former team member still had that event, and it passes on no body. |
+| 2602 | An assignee had another position than the post. | Unknown; it did not recur. |
+| 3850 | A rescuer's stored findings were grouped differently than the fold of its events. | Probably a team move, which is now handled. It did not recur, so that is unconfirmed. |
+| 20819 | An assignee had no card for a reopened mayday. | Probably a mayday between two others that it may not read. Open. |
+
+600 histories from seed 30000 passed the [stricter oracle](mission-log-check.md).
+
 ## Wrong guesses
 
 - A reopened mayday first joined its sender's later one, which silently dropped one of two assignees. A flag for "the sender knew it was closed" failed whenever the closure was slower than the next mayday. The flag now says that the sender knew it to be open.
 - The fields that no handheld sets any more looked removable. The API refuses unknown fields and promises to discard those, so they stay as deprecated.
-- Loading the sets' fingerprints at the start seemed to be background work. Each turn blocked the event loop, so the first list of 1,000,000 findings took 2.3 s.
+- Loading the sets' fingerprints at the start seemed to be background work. Each turn blocked the event loop, so the first list of 1,000,000 findings took 2.3 s. With pauses between the turns, that of 600,000 took 57 ms on a less busy host.
 
 ## Measurements
 

@@ -184,8 +184,9 @@ func ListTeamDependents(view Viewpoint, records []*event.Record) (ids []message.
 		return nil
 	}
 	f, isTeam := newFolder(view, records), func(scope event.Scope) bool { return scope.Kind == event.ScopeTeam }
+	unassigned := folder{Viewpoint: view} // the readers without the assignees decide which sightings may merge
 	for _, root := range records {
-		if !root.Has(event.Status) && root.Kind != event.KindPosition && slices.ContainsFunc(f.listReaderScopes(root), isTeam) && f.listReaders(root) != nil {
+		if !root.Has(event.Status) && root.Kind != event.KindPosition && slices.ContainsFunc(f.listReaderScopes(root), isTeam) && unassigned.listReaders(root) != nil {
 			ids = append(ids, root.ID)
 		}
 	}
