@@ -28,6 +28,7 @@ The oracle still trusts the fold for the grouping of sightings and for markers.
 | In the same case it took the last position of a cancelled emergency | The highest clock held | A position names its maydays |
 | In the same case an open earlier mayday kept the assignee at its position | As above | The sender repeats the new position with a higher clock |
 | A new member of a formerly assigned team got an imported private mayday | A former assignee offered it in the assignment's set, and a post keeps an imported event in any set that brings it | The post indexes the root again, which removes it from an ended assignment's set |
+| An assignment that arrived while its mayday was damaged left a second card, which no closure ended | The root's key led to the stored incident, so no fold removed the reference | An action also loads its reference |
 | The replacement of a post listed its predecessor's orders as new urgent messages | Only the handheld's own ID counted as the author | The predecessors count too |
 
 Wrong guesses:

@@ -155,6 +155,10 @@ func (r *refold) readEvents() error {
 			}
 		case record.Kind == event.KindAction && !record.Has(event.Batch):
 			keys = append(keys, event.FormatIDs(record.Names)...)
+			// While a root is damaged, its key may resolve to its stored incident instead of the reference.
+			if len(record.Names) > 0 && r.index.byID[fold.ReferencePrefix+record.Names[0].String()] != nil {
+				ids = append(ids, fold.ReferencePrefix+record.Names[0].String())
+			}
 		case !record.Has(event.Status) && record.Kind != event.KindGround:
 			keys = append(keys, record.ID.String())
 		}

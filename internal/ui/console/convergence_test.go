@@ -324,6 +324,9 @@ func (h *history) heal() {
 	h.mutex.Unlock()
 	for _, p := range h.listNodes() {
 		p.applyChange(func() { p.writeErr = nil })
+		// Only a read finds damage, and a restart or a restore may have undone what the first one caused.
+		_, err := p.ReadEvents(h.t.Context(), slices.Collect(maps.Keys(h.operationIndexes)))
+		require.NoError(h.t, err)
 	}
 	h.publishRoster()
 	h.connect(h.listNodes())

@@ -43,6 +43,23 @@ func TestCancellationEndsAMaydayWhoseRecordIsDamaged(t *testing.T) {
 	})
 }
 
+func TestAssignmentOfADamagedMaydayEndsWithItsClosure(t *testing.T) {
+	runMission(t, func(m *mission) {
+		post, assignee := m.nodes[0], m.nodes[3]
+		id := m.send(m.nodes[1], "", client.Mayday{Text: "trapped"}, allHands)
+		m.deliverAll()
+		assignee.setRecordError(getEventKey(event.ParseIDs(id)[0]), store.ErrCorrupt)
+		m.respond(post, id, client.ResponseAssigned, "h3")
+		m.deliver(getLastSent(post), assignee)
+		require.Len(m.t, listAssignments(assignee), 1, "before the repair")
+		m.deliverAll()
+		require.Len(m.t, listAssignments(assignee), 1)
+		m.respond(post, id, client.ResponseClosed, "")
+		m.deliverAll()
+		require.Empty(m.t, listAssignments(assignee))
+	})
+}
+
 func TestCompletedCancellationSparesALaterMaydayThatIsClosed(t *testing.T) {
 	runMission(t, func(m *mission) {
 		post, sender := m.nodes[0], m.nodes[1]
