@@ -69,6 +69,8 @@ Only the chosen options were built; the others were rejected by reasoning.
 | Whoever delivers reports to the sender | That shuttle delivered behind a partition, and the receipt came 2 s after its limit | A primary that is released by a receipt reports it too |
 | The set with the lower assignment may simply go | It can contain the drone that executes the job | That drone pairs with the other set's primary |
 | A Have that was counted stays valid | Writing the model: a Have for a job's input still counted after its result had replaced it | A new revision voids the round |
+| The distant holder's record remembers that the item waits | One trial: it had first got its copy as a partner. All three restarted, one deleted after two Haves, and the other two were destroyed | A surplus copy that was read from disk counts as waiting |
+| A late state of a draining drone is harmless | One trial: late states kept two restarted neighbors from getting repairs | Only the present incarnation's count |
 | Releases suffice to learn the usual delivery time | On collapsed Wi-Fi nothing is released, and 3,163 messages got a third copy | An overdue item is a sample at once, which gave 2,696. The rest are older than 30 s or have flapping recipients; I did not count which |
 | Third copies make the ferry load more | A test's count was 1,984 against a limit of 1,674 | It was 1,998 without them, and 1,340 to 2,450 over the seeds |
 
@@ -79,4 +81,6 @@ and the next submissions were lost too. Those had no timeout, because they waite
 
 ## Evidence
 
-`model/deletion.pml` checks the rule, and `TestArbitraryAssignmentsNeverDeleteANeededCopy` the code. The fault trials destroy two holders or a region. They found no lost item.
+`model/deletion.pml` checks the rule, and `TestArbitraryAssignmentsNeverDeleteANeededCopy` the code. The fault trials destroy two holders or a region.
+Of the seeds 400000 to 405499, one lost all copies of an item that showed three, by the cause above. Four more failed after a handheld's disk was rolled back, outside custody, and I did not diagnose them.
+The model could not have found that loss, because it takes the number of Haves as given. With the correction, the seeds 500000 to 500599 pass.

@@ -26,6 +26,7 @@ type round struct {
 
 // sendAsk asks the primary of the surplus copy c, and the other assigned drones once the primary has vouched.
 func (t *copyTable) sendAsk(c *Copy, now time.Duration) {
+	c.isWaiting = c.isWaiting || c.mayHaveWaited // a client may have seen three copies
 	if c.round.nonce == 0 || now > c.round.openedAt+roundTimeout {
 		c.round = round{nonce: t.config.Environment.Random.Uint64() | 1, openedAt: now}
 	}

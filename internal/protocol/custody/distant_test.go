@@ -240,3 +240,24 @@ func TestCongestionThatReleasesNothingCausesFewThirdCopies(t *testing.T) {
 	s.Run(maxWaitTime + time.Second)
 	require.Equal(t, itemCount, s.drones[0].thirdCopyCalls)
 }
+
+// No record says that the item waits, because its distant holder first got it as a partner.
+func TestRestartOfAllHoldersDeletesNoThirdCopy(t *testing.T) {
+	s := newSeededSwarm(t, 1, 3, Tuning{})
+	s.Connect(s.AddNode(mesh.HandheldID(0)).Environment.Self.ID, mesh.DroneID(0))
+	s.addItem()
+	s.Isolate(mesh.DroneID(1))
+	s.drones[0].ReplacePartner(itemID, mesh.DroneID(2))
+	s.Run(100 * time.Millisecond)
+	s.drones[0].RequestDistantHolder(itemID)
+	s.ConnectAll()
+	s.waitForThreeHolders(repairTimeout)
+	for _, drone := range s.drones {
+		s.startDrone(drone.Restart())
+	}
+	s.RunUntil(repairTimeout, func() bool {
+		s.Run(mesh.TickInterval) // the first tick reads the records
+		require.Len(t, s.listHolders(itemID), 3)
+		return false
+	})
+}

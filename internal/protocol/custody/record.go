@@ -178,6 +178,7 @@ func (s *copyStore) recoverCopy(record []byte, unusedPieces map[string][]byte) e
 	c.bodyState, c.isOnDisk, c.mayBeAcknowledged, c.isRecovered = bodySynced, true, true, true
 	c.pieces = storedPieces{count: pieceCount, hasRecord: true}
 	c.isWaiting, c.mayHaveOtherSet, c.isDormant = head.isWaiting, true, head.assignment.distant == c.self
+	c.mayHaveWaited = !s.config.Tuning.DisableDistantHolder
 	s.setAssignment(c, head.assignment)
 	s.recordSync(c)
 	return nil
