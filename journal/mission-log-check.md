@@ -29,6 +29,8 @@ The oracle still trusts the fold for the grouping of sightings and for markers.
 | In the same case an open earlier mayday kept the assignee at its position | As above | The sender repeats the new position with a higher clock |
 | A new member of a formerly assigned team got an imported private mayday | A former assignee offered it in the assignment's set, and a post keeps an imported event in any set that brings it | The post indexes the root again, which removes it from an ended assignment's set |
 | An assignment that arrived while its mayday was damaged left a second card, which no closure ended | The root's key led to the stored incident, so no fold removed the reference | An action also loads its reference |
+| An assignee had no card for a mayday that the post had assigned to it | It lacked a private mayday between that one and a reopened one, and merged the two | A mayday with an action of its own never joins a reopened one |
+| An assignee with a blank disk got no position | A higher action on the sender's other incident named the same position event, and ended its grant | No action ends the grant of a position |
 | The replacement of a post listed its predecessor's orders as new urgent messages | Only the handheld's own ID counted as the author | The predecessors count too |
 
 Wrong guesses:

@@ -174,8 +174,9 @@ func (e *Event) IsDecision() bool { return e.Kind == KindAction || e.Kind == Kin
 
 // Grants reports whether the decision e gives its assignee a root whose highest action is winner, which may be nil.
 // An update does until a later action: a root may have joined an incident that another root's action decides.
-func (e *Event) Grants(winner *Record) bool {
-	isCurrent := winner == nil || winner.ID == e.ID || e.Kind == KindUpdate && e.Clock >= winner.Clock
+// No action ends the grant of a position, which several incidents share.
+func (e *Event) Grants(root message.ID, winner *Record) bool {
+	isCurrent := winner == nil || root == e.PositionID || winner.ID == e.ID || e.Kind == KindUpdate && e.Clock >= winner.Clock
 	return isCurrent && e.AssigneeAddress != "" && e.Status != client.ResponseClosed
 }
 

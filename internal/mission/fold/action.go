@@ -143,7 +143,7 @@ func (f *folder) applyBriefing(record *Incident, deciding *event.Record, locatin
 		isGranted := id == message.ID{}
 		for _, decision := range f.decisions[id] {
 			if decision == deciding || decision.ActionID == deciding.ID {
-				isGranted = isGranted || decision.Grants(f.getWinner(id))
+				isGranted = isGranted || decision.Grants(id, f.getWinner(id))
 				record.NoticeDigests = getUnion(record.NoticeDigests, []string{decision.NoticeDigest})
 			}
 		}

@@ -104,7 +104,7 @@ func (f *folder) moveClosedFirst(maydays []*event.Record) []*event.Record {
 }
 
 // endsIncident reports whether a closure separates mayday from later. A reopened mayday takes only one that an action has
-// named with it, or whose sender knew it to be open, because any other may have an assignee of its own.
+// named with it, or whose sender knew it to be open and that no action has named yet, because any other may have an assignee of its own.
 func (f *folder) endsIncident(mayday *event.Record, later []*event.Record) bool {
 	namesLater := func(action *event.Record) bool {
 		return slices.ContainsFunc(later, func(other *event.Record) bool { return f.isNamedBy(other.ID, action) })
@@ -113,7 +113,8 @@ func (f *folder) endsIncident(mayday *event.Record, later []*event.Record) bool 
 		return !namesLater(winner)
 	}
 	decisions := f.decisions[mayday.ID]
-	return slices.ContainsFunc(decisions, isClosure) && !slices.Contains(later[0].Except, mayday.ID) &&
+	isContinued := slices.Contains(later[0].Except, mayday.ID) && !slices.ContainsFunc(later, func(other *event.Record) bool { return f.getWinner(other.ID) != nil })
+	return slices.ContainsFunc(decisions, isClosure) && !isContinued &&
 		!slices.ContainsFunc(decisions, func(action *event.Record) bool { return action.Kind == event.KindAction && namesLater(action) })
 }
 

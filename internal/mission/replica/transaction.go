@@ -303,7 +303,7 @@ func (t *transaction) indexRoot(root *storedEvent) {
 	for _, address := range assignees {
 		grant := grants[address]
 		if slices.ContainsFunc(statuses, func(status *storedEvent) bool {
-			return slices.Equal(grants[status.AssigneeAddress].scopes, grant.scopes) && status.Grants(winner)
+			return slices.Equal(grants[status.AssigneeAddress].scopes, grant.scopes) && status.Grants(root.ID, winner)
 		}) {
 			t.addItem(root, grant)
 		} else {

@@ -143,3 +143,42 @@ func TestOutsiderThatReplaysARepairGetsAndShowsNoPrivateText(t *testing.T) {
 		m.requireTextNotReceived(outsider, privateText)
 	})
 }
+
+func TestBlankAssigneeGetsAPositionThatAnActionOnAnotherIncidentNames(t *testing.T) {
+	runMission(t, func(m *mission) {
+		post := m.nodes[0]
+		m.moveSender(100)
+		maydayID, textID := m.send(m.nodes[1], "", client.Mayday{}, allHands), m.send(m.nodes[1], "", "gas leak", allHands)
+		m.deliverAll()
+		m.respond(post, textID, client.ResponseAssigned, "h3")
+		m.moveSender(700)
+		m.requireDestination(700)
+		for _, status := range []client.ResponseStatus{client.ResponseAcknowledged, client.ResponseClosed} {
+			m.respond(post, maydayID, status, "")
+		}
+		m.deliverAll()
+		m.eraseDisk(m.nodes[3])
+		m.requireDestination(700)
+	})
+}
+
+func TestAssigneeThatLacksAPrivateMaydayKeepsALaterOneApartFromAReopenedOne(t *testing.T) {
+	runMission(t, func(m *mission) {
+		post, sender := m.nodes[0], m.nodes[1]
+		sender.applyChange(func() { sender.hasStreams = true })
+		firstID := m.send(sender, "", client.Mayday{}, allHands)
+		m.deliverAll()
+		m.respond(post, firstID, client.ResponseClosed, "")
+		m.deliverAll()
+		privateID := m.send(sender, "", client.Mayday{Text: privateText}, client.AddressCommandPost)
+		m.deliverAll()
+		m.respond(post, privateID, client.ResponseClosed, "")
+		m.respond(post, firstID, client.ResponseAssigned, "h2")
+		m.deliverAll()
+		lastID := m.send(sender, "", client.Mayday{Position: getPositionEast(900, 0)}, allHands)
+		m.deliverAll()
+		m.respond(post, lastID, client.ResponseAssigned, "h3")
+		m.requireDestination(900)
+		require.Len(m.t, listAssignments(m.nodes[2]), 1)
+	})
+}
