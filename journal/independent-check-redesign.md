@@ -28,7 +28,7 @@ The random trials found none of these. Each came from asking who else holds an i
 | Drones that were stopped together counted each other as holders of the all-hands log | All five reported a finished hand-over. After their disks were wiped, 5 of 5 stored messages were gone | A sync packet says whether its origin drains. One byte, no packet type or constant |
 | A restored camera's open jobs ended as `unknown`, which deleted their inputs while their keys marked the files as scanned | 10 of 30 images with a person were never reported | A camera's jobs continue as after a crash |
 | The waiting frames of an uploaded video ended the same way, and the file was then deleted | `not_scanned` instead of `people` | The video retries a frame whose outcome is `unknown` |
-| A restored recipient got a message again without a flag, if the sender had delivered it past its two drones | 3 of 3 messages | See [exact receipts](exact-receipts.md) |
+| A restored recipient got a message again without a flag, if the sender had delivered it past its two drones | 3 of 3 messages | A drone that has no route to the sender marks its offer as stale |
 
 For the camera, a retry was the first idea, as for the video. But a stream's frame exists only as the job's input, and a crash between `unknown` and the retry would lose it.
 Running the job again decides it twice in principle. No person waits for a camera's job, and a second scan gives the same result, so a missed survivor weighs more.
@@ -42,5 +42,6 @@ silence and not only in its first second, and restores the time limit once a dro
 
 ## What stays open
 
+- A route outlasts its handheld's departure by seconds. With a restore that took under a second, one of three runs of `maybe_repeat` still had no flag; with 15 s, none of four. The price of that fix is a false `maybe_repeat` on each waiting message of an absent sender, after a lost disk.
 - A restore ends an accepted job as `unknown` although its drones have the result, because a result is no tombstone. A person in that image is found only if somebody submits it again.
 - The history has no event for `overdue` or `copies`, so only the HTTP records check them.

@@ -11,6 +11,7 @@ from field_trials import MAYDAY_LIMIT_S, REPAIR_S, require_message_state, requir
 
 THIRD_COPY_LIMIT_S = 20
 BLOCKED_S = 30  # of coverage, after which a message is `early`
+RESTORE_DURATION_S = 15  # the drones take a sender that has just left for reachable
 ISLANDS = "d0-d1 d2-d3"
 
 
@@ -137,6 +138,7 @@ def run_maybe_repeat(trial: Trial) -> None:
     require_message_state(trial, "setup", client.wait_for_message(messages[-1], "delivered", 20), "delivered")
     swarm.set_links(ISLANDS)
     trial.replace_disk("h1", backup)
+    time.sleep(RESTORE_DURATION_S)
     swarm.set_links(ISLANDS + " h1-d0 h1-d1")
     swarm.start_node("h1")
     require_flags(trial, wait_for_entries(trial, "h1", messages), "maybe_repeat", "maybe_repeat", "maybe_repeat")

@@ -93,10 +93,10 @@ func (t *heldTask) getPredecessor() ID {
 	return t.message.custodian.marks.findPredecessor(t.message.envelope, t.recipient)
 }
 
-// getOffer counts a former partner as a holder that may have delivered the message.
+// getOffer counts a former partner, and a sender that is out of reach, as holders that may have delivered the message.
 func (t *heldTask) getOffer() offer {
 	h := t.message
-	return h.buildOffer(h.custodian.Clock, !h.copy.IsConfirmed() || h.copy.GetPartner() != h.firstPartner)
+	return h.buildOffer(h.custodian.Clock, !h.copy.IsConfirmed() || h.copy.GetPartner() != h.firstPartner || !h.custodian.dispatcher.isReachable(h.id.Sender.ID))
 }
 
 func (t *heldTask) finish(isDelivered bool) {

@@ -221,6 +221,19 @@ func TestMessageThatArrivesAgainIsFlaggedWhileItsMarksAreOutOfReach(t *testing.T
 	}
 }
 
+func TestMessageThatItsAbsentSenderMayHaveDeliveredIsFlagged(t *testing.T) {
+	s := newSwarm(t, 1, 2, 2)
+	s.Run(time.Second)
+	s.handhelds[1].Crash()
+	s.waitForState(s.sendText(0, "first", 1), Stored)
+	s.handhelds[0].Crash() // the drones cannot tell this from a walk into the recipient's partition
+	s.isReachable = func(id mesh.NodeID) bool { return id != mesh.HandheldID(0) }
+	s.Run(time.Minute)
+	s.restartHandheld(1, virtual.NewDisk())
+	s.waitUntilIdle()
+	require.Equal(t, []string{"first (maybe_repeat)"}, s.readBodies(1))
+}
+
 // The image has the counter of the run that it interrupts, so no witness knows a higher one.
 func TestMarkAloneFlagsWhatAnImageOfTheSameRunLacks(t *testing.T) {
 	s := newSwarm(t, 1, 2, 2)
