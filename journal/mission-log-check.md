@@ -33,7 +33,7 @@ The oracle still trusts the fold for the grouping of sightings and for markers.
 | An assignee with a blank disk got no position | A higher action on the sender's other incident named the same position event, and ended its grant | No action ends the grant of a position |
 | The replacement of a post listed its predecessor's orders as new urgent messages | Only the handheld's own ID counted as the author | The predecessors count too |
 
-With all these fixes, 690 histories from seed 3000 passed. Before the last two, about one in 300 failed.
+With all these fixes, 719 of 720 histories from seed 3000 passed. One of the seeds 3690 to 3719 failed, and its log was deleted unread. Five further runs of those seeds passed, so its cause is unknown.
 
 Wrong guesses:
 
