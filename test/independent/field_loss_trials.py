@@ -8,6 +8,7 @@ from field_rules import REFUSAL_LIMIT_S
 from field_swarm import convert_to_position, wait_until
 from field_trial import DELIVERY_TIMEOUT_S, DISCOVERY_S, Trial
 from field_trials import MAYDAY_LIMIT_S, REPAIR_S, require_message_state, require_success, wait_for_acceptance
+from images import generate_float_image
 
 THIRD_COPY_LIMIT_S = 20
 BLOCKED_S = 30  # of coverage, after which a message is `early`
@@ -168,9 +169,9 @@ def run_all_hands(trial: Trial) -> None:
 
 
 def start_open_jobs(trial: Trial) -> list[Exchange]:
-    """Returns accepted jobs of h0 whose results have no path to it: two with a short deadline, one with a long one and one with allow_late."""
-    client, image = trial.client, trial.write_image(1280, 1024)
-    jobs = [client.post_job("h0", image, **parameters) for parameters in ({"deadline": "8s"}, {"deadline": "8s"}, {"deadline": "600s"}, {"allow_late": True})]
+    """Returns accepted jobs of h0 whose results have no path to it: one with a long deadline, one with allow_late and one with a short deadline."""
+    client, image = trial.client, trial.write_file("long.tif", generate_float_image(2000, 1500))  # a short upload and a long scan
+    jobs = [client.post_job("h0", image, **parameters) for parameters in ({"deadline": "600s"}, {"allow_late": True}, {"deadline": "8s"})]
     trial.faults.interrupted_keys.update(job.key for job in jobs)
     jobs = run_concurrently(lambda job: wait_for_acceptance(client, job), jobs)
     trial.swarm.set_links(link_all(trial.swarm.drones))
