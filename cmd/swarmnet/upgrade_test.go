@@ -187,6 +187,7 @@ type incidentLog struct {
 	Incidents []struct {
 		ID, Kind, State, Status, Callsign, Name, Text, Assignee string
 		Position                                                client.Position
+		PositionSource                                          string `json:"position_source"`
 		Actions                                                 []struct{ Status, Text string }
 	}
 }
@@ -203,6 +204,13 @@ func (m *recordedMission) waitForIncidents(recordName, handheldID, token, path s
 		for index := range actual.Incidents {
 			if expected.Incidents[0].Status == "" { // format 1 listed no status
 				actual.Incidents[index].Status = ""
+			}
+			// An incident that was stored without a position gets its sender's last known one with the next position report.
+			current := &actual.Incidents[index]
+			for _, recorded := range expected.Incidents {
+				if recorded.ID == current.ID && recorded.Position == (client.Position{}) && current.PositionSource == "last_known" {
+					current.Position, current.PositionSource = recorded.Position, recorded.PositionSource
+				}
 			}
 		}
 		require.ElementsMatch(c, expected.Incidents, actual.Incidents, recordName)

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"testing/iotest"
@@ -190,15 +191,26 @@ func TestReconnectionGetsMapStateAndOnlyMissedChat(t *testing.T) {
 }
 
 func TestBurstKeepsItsOrderAndRefusalsAreShown(t *testing.T) {
-	_, first, second := startPair(t)
+	swarm, first, second := startPair(t)
 	const markerCount = 2 * maxPendingSends
 	for index := range markerCount {
 		first.sendEvent(fmt.Sprint(index), typeSpotMarker, "")
 	}
 	first.sendChat("long", "swarmnet-h1", strings.Repeat("a", message.MaxBodyBytes+1))
+	var expectedUIDs, receivedUIDs []string
 	for index := range markerCount {
-		require.Equal(t, fmt.Sprint(index), second.expectEvent(typeSpotMarker).UID)
+		expectedUIDs, receivedUIDs = append(expectedUIDs, fmt.Sprint(index)), append(receivedUIDs, second.expectEvent(typeSpotMarker).UID)
 	}
+	require.ElementsMatch(t, expectedUIDs, receivedUIDs) // a repair of the mission log can overtake the messages
+	var sentUIDs []string
+	statuses, _, err := swarm.GetHandheld(inprocess.Alpha1).Outbox.ListAllMessages(t.Context(), "", 2*markerCount)
+	require.NoError(t, err)
+	for _, status := range slices.Backward(statuses) {
+		if marker, isMarker := (client.Content{ContentType: status.ContentType, Data: status.Body}).Decode().(*client.Marker); isMarker {
+			sentUIDs = append(sentUIDs, marker.UID)
+		}
+	}
+	require.Equal(t, expectedUIDs, sentUIDs)
 	require.Contains(t, first.expectEvent(typeChat).Detail.Remarks.value.Text, "Not sent: invalid message request")
 }
 
