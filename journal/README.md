@@ -124,6 +124,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 
 ## Testing and measuring
 
+- [What the redesigns cost, and what they left open](cost-of-the-redesigns.md)
 - [What the fixes since f086509 cost at peak load](cost-of-the-fixes.md)
 - [Emulator: link state without a relay, at 400,000 packets/s](emulator.md)
 - [Simulator: the production code on virtual time](simulator.md)
@@ -164,271 +165,271 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 
 The first digit of a number is its rank: 1 for lost data or access, 2 for another wrong answer, and 3 for another broken promise. Later finds have no number.
 
-- [101: Repair was far slower than the link](bug-101-slow-repair.md)
-- [102: A hand-over did not finish, or moved nothing](bug-102-hand-over.md)
-- [103: An absent team mate blocked the stream to a present one](bug-103-absent-team-mate.md)
-- [103: The repeat of a long mayday blocked its stream](bug-103-oversized-mayday-repeat.md)
-- [104: Messages did not arrive although a path existed](bug-104-first-hop.md)
-- [105: A photo reads `stored` while its picture is on no drone](bug-105-photo-not-stored.md)
-- [106: A full inbox deleted unread reports, markers and responses](bug-106-full-inbox-deletes-unread-reports.md)
-- [107: Three maydays filled the drones](bug-107-escalated-backlogs.md)
-- [108: A full disk reset the message sequence, and refused a mayday of under 4 KiB](bug-108-full-disk-resets-sequence.md)
-- [109: A stored message was never delivered after its predecessor's marks were lost](bug-109-marks.md)
-- [110: A commit whose sync failed counted as synced after a restart](bug-110-failed-sync-counts-as-synced.md)
-- [111: Synced data vanished with no fault](bug-111-synced-data-vanishes-silently.md)
-- [112: The background check read the page cache](bug-112-check-reads-page-cache.md)
-- [113: One bad sector stopped a node, or cost both records of an outcome](bug-113-one-bad-sector.md)
-- [114: An upgrade ignored refused writes](bug-114-upgrade-ignores-refused-writes.md)
-- [115: A backup of a running node lacked older messages](bug-115-backup-of-running-node.md)
-- [116: An accepted job failed after ordinary restarts](bug-116-accepted-job-fails-after-restarts.md)
-- [117: The most crowded image failed, and waiting jobs blocked others](bug-117-crowded-image-and-waiting-jobs.md)
-- [118: Maydays and cancellations had no order across restarts](bug-118-order-of-maydays.md)
-- [119: An assignment was lost, closed or shown to the wrong rescuer](bug-119-status-of-grouped-messages.md)
-- [120: A new or restored post missed open incidents](bug-120-catch-up.md)
-- [121: A new device missed an open mayday, or kept a closed one](bug-121-maydays-for-new-devices.md)
-- [122: TAK dropped, ended or revived emergencies, and hid findings](bug-122-tak-alerts-and-findings.md)
-- [123: One timestamp broke the listings and destroyed a finding](bug-123-unencodable-time.md)
-- [124: Private texts reached other people](bug-124-private-texts.md)
-- [125: A phone could hide another person's mayday or report](bug-125-phone-hides-other-persons-incident.md)
-- [126: A device lacks the group key, or a revoked device keeps it](bug-126-group-key.md)
-- [127: Access outlives a revocation or a mission, and the installer exposes a password](bug-127-revocation-and-credentials.md)
-- [128: One damaged bulletin file prevents every start](bug-128-damaged-bulletin-file.md)
-- [129: A revoked phone still acts, and a private message reaches somebody else](bug-129-phone-access.md)
-- [130: `inbox --follow` ends, and a mayday loses its text](bug-130-follow-and-mayday-text.md)
-- [131: A file is never scanned, or its survivor is never reported](bug-131-unscanned-files-and-unsent-reports.md)
-- [132: A file that shows a person is cleared](bug-132-damaged-files-cleared.md)
-- [133: A drone's camera skips files or frames while `/healthz` is ok](bug-133-camera-skips-files.md)
-- [134: An unanswered mayday looked acknowledged](bug-134-answer-without-subject.md)
-- [134: A tab showed one person's chat under another's name](bug-134-token-of-another-tab.md)
-- [134: A mayday, a text or a photo stayed in the browser or vanished](bug-134-unsent-messages.md)
-- [135: A question stopped the alarm, and a message out of sight was marked read](bug-135-blocked-alarm-and-unseen-text.md)
-- [135: The console acknowledged, lost or repeated an action](bug-135-console-actions.md)
-- [135: Typing judged findings, and the grid did not follow them](bug-135-review-grid.md)
-- [136: Two tests failed on a busy host](bug-136-tests-fail-on-busy-host.md)
-- [137: A message that nobody received read `delivered`](bug-137-backlog-reads-delivered.md)
-- [138: The detector cleared more images with people than its predecessor](bug-138-operating-point.md)
-- [201: Wrong states and notices around a revocation](bug-201-revocation-states.md)
-- [202: `stored` and `delivered` went back to `queued`](bug-202-states-go-back.md)
-- [203: A mayday's repeat was a duplicate in the inbox](bug-203-repeat-in-the-inbox.md)
-- [204: The console shows a rescuer's contact or position wrongly](bug-204-contact-and-position.md)
-- [205: After an upgrade, messages were reordered, a retry was refused, and `resend` missed messages](bug-205-upgrade-changes-messages.md)
-- [206: A power cut reported a loss that did not happen](bug-206-power-cut-reports-false-loss.md)
-- [207: A refusal was forgotten in a crash](bug-207-refusal-forgotten-in-crash.md)
-- [208: A restored handheld got a second outcome although the tombstones were reachable](bug-208-second-outcome-after-rollback.md)
-- [209: A drone's own fault became the job's final error](bug-209-drone-fault-fails-job.md)
-- [210: Marker edits were lost, and `resend` duplicated or reopened](bug-210-marker-edits-and-resends.md)
-- [211: Rescuers were sent to a wrong position, or were not told](bug-211-positions-and-notices.md)
-- [212: A survivor is placed outside the stated uncertainty](bug-212-misplaced-survivors.md)
-- [213: A TAK device's map was incomplete or out of date](bug-213-tak-map.md)
-- [214: Invisible characters and stray rows in a device list](bug-214-device-list.md)
-- [215: A retry makes a second job, or gives up](bug-215-client-retries.md)
-- [216: Withdraw all missed the images that were still in the browser](bug-216-withdrawal-misses-browser.md)
-- [216: A withdrawal misses part of its batch](bug-216-withdrawal-misses-part-of-batch.md)
-- [217: One revoked phone kept a team's chat from being sent](bug-217-absent-guest-blocks-team.md)
-- [217: A paired phone cannot be answered, even after its mayday](bug-217-phone-cannot-be-answered.md)
-- [218: A report's state is wrong, and a report can miss every command post](bug-218-report-state.md)
-- [219: One person is reported up to 20 times](bug-219-repeated-reports.md)
-- [220: Duplicates and overtaking after a handheld lost its disk](bug-220-lost-disks.md)
-- [221: Smaller wrong states on the pages](bug-221-wrong-states-on-pages.md)
-- [301: One handshake starts an endless series](bug-301-handshake-loop.md)
-- [301: Repeated requests fill a narrow link for ever](bug-301-request-timeout.md)
-- [302: Each backlog kept 2 MiB in memory](bug-302-backlog-memory.md)
-- [302: A post's memory grew by 0.8 KB with each incident](bug-302-memory-of-the-incident-log.md)
-- [303: A disk with free space counted as full, and the log kept dead files](bug-303-free-space-counts-as-full.md)
-- [304: A job was neither accepted nor refused, or was admitted without a chance](bug-304-job-neither-accepted-nor-refused.md)
-- [304: Admitted jobs missed their deadline in a surge with stalls (partly open)](bug-304-surge-with-stalls.md)
-- [305: A failure or refusal waits for a slow disk (open)](bug-305-outcome-waits-for-sync.md)
-- [306: Feasible jobs were refused or dropped](bug-306-feasible-jobs-refused.md)
-- [307: `export` cannot be repeated, and accepts configurations that do not start](bug-307-export.md)
-- [308: Five small faults of the API](bug-308-api-faults.md)
-- [308: CSV passes control characters to a terminal](bug-308-csv-control-characters.md)
-- [309: The autopilot is mistaken, not heard or not asked](bug-309-autopilot.md)
-- [310: The link tests pass on their default seed only](bug-310-link-seeds.md)
-- [310: A flood of messages throttles itself](bug-310-message-goodput.md)
-- [310: Jobs lost their goodput in an overload](bug-310-overload-trials.md)
-- [311: Checker rules and tests that were loosened](bug-311-loosened-rules.md)
-- [312: The documents contradict each other](bug-312-contradicting-documents.md)
-- [313: A job command or a video's decoder can read the device's key](bug-313-commands-can-read-the-key.md)
-- [`submit --watch` never finished a partly scanned video](bug-new-abandoned-partial-video.md)
-- [Unicasts to absent handhelds delay the storage of later messages](bug-new-absent-handhelds-delay-storage.md)
-- [Absent recipients used up the limits of everybody](bug-new-absent-recipients-exhaust-limits.md)
-- [A text to an absent team delayed the sender's own deliveries](bug-new-absent-team-takes-backup-probes.md)
-- [Two documents disagreed on an admitted job after a restart](bug-new-admitted-job-refused-after-restart.md)
-- [An all-hands mayday misses a ferry when thousands of handhelds are absent](bug-new-all-hands-mayday-misses-ferry.md)
-- [A failed catch-up answer repeated its incidents every second](bug-new-answer-repeats-incidents.md)
-- [The assignee of an urgent photo lacks the photo](bug-new-assignee-lacks-photo.md)
-- [An assignee lacked a part of a private text](bug-new-assignee-lacks-text.md)
-- [An assignment to a phone read `assigned`, and nobody was told](bug-new-assignee-not-told.md)
-- [A slewed clock removed positions for hours, and a constant delay was not seen](bug-new-autopilot-clock-offset.md)
-- [Messages seemed to be lost after a flood on one core](bug-new-backlog-on-one-core.md)
-- [A backup that was copied over the data directory lost its messages](bug-new-backup-over-data-directory.md)
-- [The testbed reported refused jobs as having no outcome](bug-new-bench-misses-withdrawn-jobs.md)
-- [A message that was lost everywhere blocked its stream for ever](bug-new-blocked-stream.md)
-- [A long bulletin inventory starves the group key](bug-new-bulletin-inventory.md)
-- [A transient read error made a drone's camera abandon a video](bug-new-camera-video-read-error.md)
-- [A catch-up dropped the tracked position of an unassigned mayday](bug-new-catch-up-drops-position.md)
-- [A catch-up revived closed texts and deleted markers](bug-new-catch-up-revives-ended.md)
-- [A post did not get its markers back after a large enrollment](bug-new-catch-up-sampling.md)
-- [A backward step of the clock misplaced a waiting image](bug-new-clock-step-misplaces-image.md)
-- [A closed mayday stayed assigned everywhere but at the closing post](bug-new-closed-mayday-stays-assigned.md)
-- [A closed sighting joined an open finding](bug-new-closed-sighting-joins-finding.md)
-- [A person at the end of a cold wall was cleared](bug-new-cold-surface-of-any-shape.md)
-- [A waiting command counted as running, and missed its deadline](bug-new-command-waits-behind-command.md)
-- [Keys closed findings, and a repeated assignment did nothing](bug-new-console-focus-and-repeats.md)
-- [A fire, or calm water, hid a person](bug-new-contrast-range.md)
-- [Three gaps in the conversion of incident records](bug-new-converted-incident-records.md)
-- [The remedy for a conflicting enrollment left a wrong key table on disk](bug-new-copied-key-table.md)
-- [The copy search blocked messages within one handheld](bug-new-copy-search-blocks-local-messages.md)
-- [A damaged token stops a node for good](bug-new-damaged-credentials.md)
-- [A survivor report with a damaged message was never sent](bug-new-damaged-report-is-never-sent.md)
-- [Each repeated scan of a damaged video sent further reports](bug-new-damaged-video-repeats-reports.md)
-- [Six departed drones kept a mayday off the next ferry](bug-new-departed-ferries.md)
-- [A later message displaced a stored one whose outbox records were both damaged](bug-new-displaced-message.md)
-- [A post got an absent author's incidents, but not their ends](bug-new-ends-of-absent-authors.md)
-- [The exports had only the first position of a mayday's sender](bug-new-export-lacks-sender-position.md)
-- [A failed start hid damage to the log](bug-new-failed-start-hides-loss.md)
-- [Intact videos got gaps](bug-new-false-video-gaps.md)
-- [No message crossed a partition without GPS](bug-new-ferry-without-gps.md)
-- [A former assignee read a later private text](bug-new-former-assignee-reads-text.md)
-- [A post with a full disk forgot its assignments and closures](bug-new-full-post-forgets-responses.md)
-- [A post with a full disk withheld a position from the assignee](bug-new-full-post-withholds-position.md)
-- [An assignee missed a private mayday that followed one to all hands](bug-new-further-private-text.md)
-- [A GPS outage erases a rescuer's last known position](bug-new-gps-outage-erases-position.md)
-- [A new enrollment repeated or lost the reports of a TIFF file that had grown](bug-new-grown-tiff-after-enrollment.md)
-- [A half-covered person is cleared](bug-new-half-covered-person.md)
-- [Hand-overs restarted a running command until its job failed](bug-new-hand-over-restarts-command.md)
-- [Two pages of the inbox's history listed the same repeat](bug-new-history-repeats-twice.md)
-- [A drone exited with 0 although it had the only copies](bug-new-incomplete-hand-over-exits-with-0.md)
-- [A drone never read the rest of an .SRT file that was still being written](bug-new-incomplete-subtitles.md)
-- [A new team member never got a private text](bug-new-inherited-private-text.md)
-- [A reinstallation left a device's address on its former interface](bug-new-installer-keeps-address-on-old-interface.md)
-- [A reinstalled device keeps its old IP address](bug-new-installer-keeps-address.md)
-- [Audio between the parts of a frame made false gaps, and hid real ones](bug-new-interleaved-audio.md)
-- [An interrupted start lost records of a backup, or hid a loss](bug-new-interrupted-start.md)
-- [A valid photo was refused when its converter died](bug-new-killed-photo-converter.md)
-- [A late datagram released a message's second copy](bug-new-late-datagram-releases-copy.md)
-- [A radio that appears after the service has started gets no address](bug-new-late-interface.md)
-- [A later assignee got an old position](bug-new-later-assignee-old-position.md)
-- [The assigning post sent a later private text to a former team member](bug-new-later-text-to-former-member.md)
-- [A lost receipt blocked the messages between the persons of one handheld](bug-new-local-gap.md)
-- [One lost acknowledgement left a stream `queued`](bug-new-lost-acknowledgement.md)
-- [After a lost acknowledgement, a picture stays queued](bug-new-lost-answer-keeps-picture-queued.md)
-- [A lost repeat blocked the repeats of later maydays](bug-new-lost-repeat.md)
-- [A mayday of an earlier run got no repeat behind a recovered message](bug-new-mayday-behind-recovered-message.md)
-- [Posts disagree on a mayday beside a reopened one](bug-new-mayday-beside-reopened-one.md)
-- [A mayday without a fix sent the assignee back to the first position](bug-new-mayday-without-fix.md)
-- [A new post merged two assigned findings](bug-new-merged-assignments.md)
-- [A new post merged two confirmed findings](bug-new-merged-confirmed-findings.md)
-- [A message's request never got an answer on a failing disk](bug-new-message-request-hangs-on-failing-disk.md)
-- [The rescuer page omitted alarms that followed earlier ones](bug-new-missing-page-alarms.md)
-- [Bursts and write buffers misled the measurement of an MJPEG stream's lag](bug-new-mjpeg-bursts.md)
-- [Jitter widens the uncertainty of a timely MJPEG stream](bug-new-mjpeg-jitter.md)
-- [The growing lag of an MJPEG stream misplaced findings](bug-new-mjpeg-lag.md)
-- [A watched video that was moved after an upgrade got a second row](bug-new-moved-video-after-upgrade.md)
-- [A new post shows closed incidents as open](bug-new-named-rescuer-lacks-closure.md)
-- [A named rescuer withheld incidents from a new post](bug-new-named-rescuer-withholds.md)
-- [A new post lost the answer to an open mayday](bug-new-new-post-loses-answer.md)
-- [The next flight's .SRT file misplaced the previous video's survivor](bug-new-next-flight-subtitles.md)
-- [An old cancellation ended a live mayday at a new post](bug-new-old-cancellation-in-catch-up.md)
-- [Loss in one direction took a link to its minimum rate](bug-new-one-way-loss.md)
-- [A radio that receives but cannot send hides an intact second radio](bug-new-one-way-radio.md)
-- [One withdrawn report kept a watched video's late positions from the command post](bug-new-one-withdrawn-frame.md)
-- [An outdated post sent a private text to a former team member](bug-new-outdated-post-discloses-text.md)
-- [An outdated post gave a replacement an ended assignment or an old position](bug-new-outdated-reassignment.md)
-- [An overruled closure hid an open mayday](bug-new-overruled-closure.md)
-- [An assignee lost a mayday that both posts showed as assigned](bug-new-overruled-first-mayday.md)
-- [The pages trusted the cursors of a lost disk](bug-new-page-after-restore.md)
-- [The owner's mayday had the handheld's position although a TAK device was elsewhere](bug-new-page-mayday-ignores-tak-position.md)
-- [Partitions multiplied the copies](bug-new-partitions-multiply-copies.md)
-- [A partner's refusal kept a mayday from being stored or repeated](bug-new-partner-refusal-blocks-mayday.md)
-- [A pause of 6 s slows a delayed link for minutes](bug-new-pause-wraps-baseline.md)
-- [A person who filled a narrow surface was cleared](bug-new-person-fills-narrow-surface.md)
-- [A photo that the handheld could not convert blocked later chat](bug-new-photo-blocks-later-chat.md)
-- [A photo with a trailer or a second band lost its ground position](bug-new-photo-with-trailer.md)
-- [A new or surviving post missed later changes](bug-new-post-misses-later-actions.md)
-- [A marker edit for one rescuer reached a post](bug-new-private-marker-edit.md)
-- [A cancellation that waited in a browser ended a later mayday](bug-new-queued-cancellation-ends-later-mayday.md)
-- [A read error removed the evicted findings](bug-new-read-error-empties-index-pages.md)
-- [One read error replaced intact credentials](bug-new-read-error-replaces-credentials.md)
-- [Read errors on a full disk deleted records and the mayday reserve](bug-new-read-errors-delete-data.md)
-- [A rescuer stayed assigned to a reassigned and closed finding](bug-new-reassigned-withdrawn-sighting.md)
-- [An automatic reassignment overruled operators](bug-new-reassignment-overrules-operator.md)
-- [A sender missed the receipt of a message that had moved](bug-new-receipt-after-hand-over.md)
-- [A recovered message read `delivered` while a recipient lacked it](bug-new-recovered-message-reads-delivered.md)
-- [A delivered message read `stored` and then `rejected`](bug-new-recovered-status.md)
-- [Recovery answers held back a new mayday](bug-new-recovery-delays-mayday.md)
-- [One earlier refusal cancelled a mayday's late repeat](bug-new-refusal-cancels-late-repeat.md)
-- [One refusing neighbor slowed the repair to an intact one](bug-new-refusing-neighbor-slows-repair.md)
-- [A file that was removed from a full disk was lost](bug-new-removed-file-on-full-disk.md)
-- [A renamed interface kept the radio's address](bug-new-renamed-interface-keeps-address.md)
-- [A new post merged a reopened incident with a later one](bug-new-reopened-incident-merged.md)
-- [An incident no longer had `repeated_at`](bug-new-repeated-at.md)
-- [A replaced assignee never got the assignment](bug-new-replaced-assignee.md)
-- [Nobody updated an assignee after a post's replacement](bug-new-replacement-post-updates.md)
-- [The copy of a survivor report had no pictures](bug-new-report-copy-pictures.md)
-- [A rescuer missed a later mayday, a stop notice or a likely finding](bug-new-rescuer-alerts.md)
-- [`resend` reopened an urgent text, and duplicated a mayday](bug-new-resend-reopens-text.md)
-- [A resent urgent text stayed open on a rescuer's replacement](bug-new-resent-text-stays-open.md)
-- [A restart cancelled the late repeat of a mayday](bug-new-restart-cancels-late-repeat.md)
-- [Restarts without free inodes used up the mayday reserve](bug-new-restarts-use-the-reserve.md)
-- [A restore makes a revoked phone's token valid again](bug-new-restore-revives-a-phone.md)
-- [A resumed submit splits its batch if its first file differs](bug-new-resumed-submit.md)
-- [The first key on a new page of the review grid did nothing](bug-new-review-page-scroll.md)
-- [Revoking a destroyed post deleted a stored picture that nobody had](bug-new-revoked-post-releases-picture.md)
-- [A delay that only TIMESYNC showed kept a stale direction](bug-new-round-trip-keeps-direction.md)
-- [Slow round trips removed the positions of timely telemetry](bug-new-round-trip-removes-positions.md)
-- [Scanning one card on two handhelds raised a finding's probability](bug-new-same-card-on-two-handhelds.md)
-- [A new post lacked the searched ground](bug-new-searched-ground-lost.md)
-- [A second post sent the assignee back to the first position](bug-new-second-post-old-position.md)
-- [The second revocation of an assigned phone was silent](bug-new-second-revocation-of-phone.md)
-- [The uploads of two tabs blocked maydays](bug-new-second-tab-blocks-mayday.md)
-- [A message that timed out was taken for unsent](bug-new-send-timeout.md)
-- [Restarts of a sender delayed and reordered its stored messages](bug-new-serial-stream-checks.md)
-- [A pause of all nodes ended their links](bug-new-shared-pause-expires-links.md)
-- [An .SRT file that ended early lost against that of another flight](bug-new-short-subtitles.md)
-- [The author of an abandoned message was not told](bug-new-silent-abandonment.md)
-- [The end of a relay of the gimbal removed all later ground positions](bug-new-silent-gimbal-relay.md)
-- [A clock slew hid a congestion](bug-new-slew-hides-congestion.md)
-- [After a restore with a slow clock, a saved cursor hid a mayday](bug-new-slow-clock-hides-inbox-entries.md)
-- [A gimbal that reported once a second misplaced survivors](bug-new-sparse-gimbal-reports.md)
-- [A catch-up closed a reopened mayday](bug-new-stale-closure.md)
-- [A stale directory delayed urgent texts after a partition](bug-new-stale-directory.md)
-- [A new video took the positions of an older flight's .SRT file](bug-new-stale-subtitles.md)
-- [A repair tried neighbors with stalled disks in turn](bug-new-stalled-neighbors.md)
-- [All-hands messages starved a handheld's stream checks](bug-new-starved-stream-check.md)
-- [A message showed as stored while its predecessor showed as queued](bug-new-status-order.md)
-- [`submit --watch` took the next flight's .SRT file during a scan](bug-new-subtitles-replaced-during-scan.md)
-- [A hot roof elsewhere in a frame hid a faint person](bug-new-surface-takes-contrast.md)
-- [TAK confirmed a cancellation that it never sent](bug-new-tak-cancellation-not-sent.md)
-- [Further faults of the TAK gateway](bug-new-tak-gateway.md)
-- [The TAK gateway moved a mayday to a wrong position](bug-new-tak-moves-mayday.md)
-- [A team's answer omitted the outsider who had asked](bug-new-team-answer-misses-guest.md)
-- [A new team member waited for the assigning post](bug-new-team-member-waits.md)
-- [The throttle undercut its guaranteed rate on a slow mesh](bug-new-throttle-on-slow-mesh.md)
-- [New traffic starves the repair of acknowledged items](bug-new-traffic-starves-repair.md)
-- [Two cards at one mount point shared a batch](bug-new-two-cards-share-a-batch.md)
-- [Old and new devices form two networks in an upgrade (open)](bug-new-two-networks-in-an-upgrade.md)
-- [Two posts overwrote each other's updates](bug-new-two-responsible-posts.md)
-- [An incident for two teams reached the post](bug-new-two-team-incident-reaches-post.md)
-- [A full inbox deleted the messages of a phone that was not paired](bug-new-unpaired-phone-message-deleted.md)
-- [Two cases gave no notice about an unpaired phone](bug-new-unpaired-phone-without-notice.md)
-- [N closed a survivor whose crop was never shown](bug-new-unseen-crops.md)
-- [A handheld's unset clock locked its phones out](bug-new-unset-clock-locks-out-phones.md)
-- [A handheld adopted a group key that was wrapped for another device](bug-new-unverified-group-key.md)
-- [An update that overtook its maydays kept a closed one open](bug-new-update-overrules-closure.md)
-- [The upgrade sent a mayday's private text to every handheld](bug-new-upgrade-loses-channels.md)
-- [A post that was upgraded from b029730 during a scan lost its own findings](bug-new-upgrade-loses-own-finding.md)
-- [A transient read error deleted an uploaded video](bug-new-upload-read-error.md)
-- [A video upload failed because the store removed a file](bug-new-upload-syncs-the-store.md)
-- [An urgent message was marked read off the screen](bug-new-urgent-message-read-off-screen.md)
-- [An urgent photo raised no alarm at the console](bug-new-urgent-photo-raises-no-alarm.md)
-- [A second urgent photo joined the incident of the first](bug-new-urgent-photos-merge.md)
-- [Urgent texts kept ordinary messages off a ferry](bug-new-urgent-texts-fill-ferry.md)
-- [Other people's urgent texts used up a full disk's reserve for maydays](bug-new-urgent-texts-use-the-reserve.md)
-- [A video's copy without subtitles took the original's positions](bug-new-video-copy-without-subtitles.md)
-- [Waiting jobs starved messages, and a split pair never finished its job](bug-new-waiting-jobs-and-split-pairs.md)
-- [Uploads over weak links make a drone refuse a good link's jobs](bug-new-weak-uploaders.md)
-- [A withdrawn false alarm muted a person 7 m from it](bug-new-withdrawal-mutes-nearby-person.md)
-- [A withdrawn false alarm kept another person from being reported](bug-new-withdrawal-mutes-other-person.md)
-- [A withdrawn sighting kept a closed finding open](bug-new-withdrawn-sighting-stays-assigned.md)
-- [Zeroed sectors beside silent audio gave "nobody found"](bug-new-zeros-beside-silence.md)
+- [101: Repair was far slower than the link](bugs/bug-101-slow-repair.md)
+- [102: A hand-over did not finish, or moved nothing](bugs/bug-102-hand-over.md)
+- [103: An absent team mate blocked the stream to a present one](bugs/bug-103-absent-team-mate.md)
+- [103: The repeat of a long mayday blocked its stream](bugs/bug-103-oversized-mayday-repeat.md)
+- [104: Messages did not arrive although a path existed](bugs/bug-104-first-hop.md)
+- [105: A photo reads `stored` while its picture is on no drone](bugs/bug-105-photo-not-stored.md)
+- [106: A full inbox deleted unread reports, markers and responses](bugs/bug-106-full-inbox-deletes-unread-reports.md)
+- [107: Three maydays filled the drones](bugs/bug-107-escalated-backlogs.md)
+- [108: A full disk reset the message sequence, and refused a mayday of under 4 KiB](bugs/bug-108-full-disk-resets-sequence.md)
+- [109: A stored message was never delivered after its predecessor's marks were lost](bugs/bug-109-marks.md)
+- [110: A commit whose sync failed counted as synced after a restart](bugs/bug-110-failed-sync-counts-as-synced.md)
+- [111: Synced data vanished with no fault](bugs/bug-111-synced-data-vanishes-silently.md)
+- [112: The background check read the page cache](bugs/bug-112-check-reads-page-cache.md)
+- [113: One bad sector stopped a node, or cost both records of an outcome](bugs/bug-113-one-bad-sector.md)
+- [114: An upgrade ignored refused writes](bugs/bug-114-upgrade-ignores-refused-writes.md)
+- [115: A backup of a running node lacked older messages](bugs/bug-115-backup-of-running-node.md)
+- [116: An accepted job failed after ordinary restarts](bugs/bug-116-accepted-job-fails-after-restarts.md)
+- [117: The most crowded image failed, and waiting jobs blocked others](bugs/bug-117-crowded-image-and-waiting-jobs.md)
+- [118: Maydays and cancellations had no order across restarts](bugs/bug-118-order-of-maydays.md)
+- [119: An assignment was lost, closed or shown to the wrong rescuer](bugs/bug-119-status-of-grouped-messages.md)
+- [120: A new or restored post missed open incidents](bugs/bug-120-catch-up.md)
+- [121: A new device missed an open mayday, or kept a closed one](bugs/bug-121-maydays-for-new-devices.md)
+- [122: TAK dropped, ended or revived emergencies, and hid findings](bugs/bug-122-tak-alerts-and-findings.md)
+- [123: One timestamp broke the listings and destroyed a finding](bugs/bug-123-unencodable-time.md)
+- [124: Private texts reached other people](bugs/bug-124-private-texts.md)
+- [125: A phone could hide another person's mayday or report](bugs/bug-125-phone-hides-other-persons-incident.md)
+- [126: A device lacks the group key, or a revoked device keeps it](bugs/bug-126-group-key.md)
+- [127: Access outlives a revocation or a mission, and the installer exposes a password](bugs/bug-127-revocation-and-credentials.md)
+- [128: One damaged bulletin file prevents every start](bugs/bug-128-damaged-bulletin-file.md)
+- [129: A revoked phone still acts, and a private message reaches somebody else](bugs/bug-129-phone-access.md)
+- [130: `inbox --follow` ends, and a mayday loses its text](bugs/bug-130-follow-and-mayday-text.md)
+- [131: A file is never scanned, or its survivor is never reported](bugs/bug-131-unscanned-files-and-unsent-reports.md)
+- [132: A file that shows a person is cleared](bugs/bug-132-damaged-files-cleared.md)
+- [133: A drone's camera skips files or frames while `/healthz` is ok](bugs/bug-133-camera-skips-files.md)
+- [134: An unanswered mayday looked acknowledged](bugs/bug-134-answer-without-subject.md)
+- [134: A tab showed one person's chat under another's name](bugs/bug-134-token-of-another-tab.md)
+- [134: A mayday, a text or a photo stayed in the browser or vanished](bugs/bug-134-unsent-messages.md)
+- [135: A question stopped the alarm, and a message out of sight was marked read](bugs/bug-135-blocked-alarm-and-unseen-text.md)
+- [135: The console acknowledged, lost or repeated an action](bugs/bug-135-console-actions.md)
+- [135: Typing judged findings, and the grid did not follow them](bugs/bug-135-review-grid.md)
+- [136: Two tests failed on a busy host](bugs/bug-136-tests-fail-on-busy-host.md)
+- [137: A message that nobody received read `delivered`](bugs/bug-137-backlog-reads-delivered.md)
+- [138: The detector cleared more images with people than its predecessor](bugs/bug-138-operating-point.md)
+- [201: Wrong states and notices around a revocation](bugs/bug-201-revocation-states.md)
+- [202: `stored` and `delivered` went back to `queued`](bugs/bug-202-states-go-back.md)
+- [203: A mayday's repeat was a duplicate in the inbox](bugs/bug-203-repeat-in-the-inbox.md)
+- [204: The console shows a rescuer's contact or position wrongly](bugs/bug-204-contact-and-position.md)
+- [205: After an upgrade, messages were reordered, a retry was refused, and `resend` missed messages](bugs/bug-205-upgrade-changes-messages.md)
+- [206: A power cut reported a loss that did not happen](bugs/bug-206-power-cut-reports-false-loss.md)
+- [207: A refusal was forgotten in a crash](bugs/bug-207-refusal-forgotten-in-crash.md)
+- [208: A restored handheld got a second outcome although the tombstones were reachable](bugs/bug-208-second-outcome-after-rollback.md)
+- [209: A drone's own fault became the job's final error](bugs/bug-209-drone-fault-fails-job.md)
+- [210: Marker edits were lost, and `resend` duplicated or reopened](bugs/bug-210-marker-edits-and-resends.md)
+- [211: Rescuers were sent to a wrong position, or were not told](bugs/bug-211-positions-and-notices.md)
+- [212: A survivor is placed outside the stated uncertainty](bugs/bug-212-misplaced-survivors.md)
+- [213: A TAK device's map was incomplete or out of date](bugs/bug-213-tak-map.md)
+- [214: Invisible characters and stray rows in a device list](bugs/bug-214-device-list.md)
+- [215: A retry makes a second job, or gives up](bugs/bug-215-client-retries.md)
+- [216: Withdraw all missed the images that were still in the browser](bugs/bug-216-withdrawal-misses-browser.md)
+- [216: A withdrawal misses part of its batch](bugs/bug-216-withdrawal-misses-part-of-batch.md)
+- [217: One revoked phone kept a team's chat from being sent](bugs/bug-217-absent-guest-blocks-team.md)
+- [217: A paired phone cannot be answered, even after its mayday](bugs/bug-217-phone-cannot-be-answered.md)
+- [218: A report's state is wrong, and a report can miss every command post](bugs/bug-218-report-state.md)
+- [219: One person is reported up to 20 times](bugs/bug-219-repeated-reports.md)
+- [220: Duplicates and overtaking after a handheld lost its disk](bugs/bug-220-lost-disks.md)
+- [221: Smaller wrong states on the pages](bugs/bug-221-wrong-states-on-pages.md)
+- [301: One handshake starts an endless series](bugs/bug-301-handshake-loop.md)
+- [301: Repeated requests fill a narrow link for ever](bugs/bug-301-request-timeout.md)
+- [302: Each backlog kept 2 MiB in memory](bugs/bug-302-backlog-memory.md)
+- [302: A post's memory grew by 0.8 KB with each incident](bugs/bug-302-memory-of-the-incident-log.md)
+- [303: A disk with free space counted as full, and the log kept dead files](bugs/bug-303-free-space-counts-as-full.md)
+- [304: A job was neither accepted nor refused, or was admitted without a chance](bugs/bug-304-job-neither-accepted-nor-refused.md)
+- [304: Admitted jobs missed their deadline in a surge with stalls (partly open)](bugs/bug-304-surge-with-stalls.md)
+- [305: A failure or refusal waits for a slow disk (open)](bugs/bug-305-outcome-waits-for-sync.md)
+- [306: Feasible jobs were refused or dropped](bugs/bug-306-feasible-jobs-refused.md)
+- [307: `export` cannot be repeated, and accepts configurations that do not start](bugs/bug-307-export.md)
+- [308: Five small faults of the API](bugs/bug-308-api-faults.md)
+- [308: CSV passes control characters to a terminal](bugs/bug-308-csv-control-characters.md)
+- [309: The autopilot is mistaken, not heard or not asked](bugs/bug-309-autopilot.md)
+- [310: The link tests pass on their default seed only](bugs/bug-310-link-seeds.md)
+- [310: A flood of messages throttles itself](bugs/bug-310-message-goodput.md)
+- [310: Jobs lost their goodput in an overload](bugs/bug-310-overload-trials.md)
+- [311: Checker rules and tests that were loosened](bugs/bug-311-loosened-rules.md)
+- [312: The documents contradict each other](bugs/bug-312-contradicting-documents.md)
+- [313: A job command or a video's decoder can read the device's key](bugs/bug-313-commands-can-read-the-key.md)
+- [`submit --watch` never finished a partly scanned video](bugs/bug-new-abandoned-partial-video.md)
+- [Unicasts to absent handhelds delay the storage of later messages](bugs/bug-new-absent-handhelds-delay-storage.md)
+- [Absent recipients used up the limits of everybody](bugs/bug-new-absent-recipients-exhaust-limits.md)
+- [A text to an absent team delayed the sender's own deliveries](bugs/bug-new-absent-team-takes-backup-probes.md)
+- [Two documents disagreed on an admitted job after a restart](bugs/bug-new-admitted-job-refused-after-restart.md)
+- [An all-hands mayday misses a ferry when thousands of handhelds are absent](bugs/bug-new-all-hands-mayday-misses-ferry.md)
+- [A failed catch-up answer repeated its incidents every second](bugs/bug-new-answer-repeats-incidents.md)
+- [The assignee of an urgent photo lacks the photo](bugs/bug-new-assignee-lacks-photo.md)
+- [An assignee lacked a part of a private text](bugs/bug-new-assignee-lacks-text.md)
+- [An assignment to a phone read `assigned`, and nobody was told](bugs/bug-new-assignee-not-told.md)
+- [A slewed clock removed positions for hours, and a constant delay was not seen](bugs/bug-new-autopilot-clock-offset.md)
+- [Messages seemed to be lost after a flood on one core](bugs/bug-new-backlog-on-one-core.md)
+- [A backup that was copied over the data directory lost its messages](bugs/bug-new-backup-over-data-directory.md)
+- [The testbed reported refused jobs as having no outcome](bugs/bug-new-bench-misses-withdrawn-jobs.md)
+- [A message that was lost everywhere blocked its stream for ever](bugs/bug-new-blocked-stream.md)
+- [A long bulletin inventory starves the group key](bugs/bug-new-bulletin-inventory.md)
+- [A transient read error made a drone's camera abandon a video](bugs/bug-new-camera-video-read-error.md)
+- [A catch-up dropped the tracked position of an unassigned mayday](bugs/bug-new-catch-up-drops-position.md)
+- [A catch-up revived closed texts and deleted markers](bugs/bug-new-catch-up-revives-ended.md)
+- [A post did not get its markers back after a large enrollment](bugs/bug-new-catch-up-sampling.md)
+- [A backward step of the clock misplaced a waiting image](bugs/bug-new-clock-step-misplaces-image.md)
+- [A closed mayday stayed assigned everywhere but at the closing post](bugs/bug-new-closed-mayday-stays-assigned.md)
+- [A closed sighting joined an open finding](bugs/bug-new-closed-sighting-joins-finding.md)
+- [A person at the end of a cold wall was cleared](bugs/bug-new-cold-surface-of-any-shape.md)
+- [A waiting command counted as running, and missed its deadline](bugs/bug-new-command-waits-behind-command.md)
+- [Keys closed findings, and a repeated assignment did nothing](bugs/bug-new-console-focus-and-repeats.md)
+- [A fire, or calm water, hid a person](bugs/bug-new-contrast-range.md)
+- [Three gaps in the conversion of incident records](bugs/bug-new-converted-incident-records.md)
+- [The remedy for a conflicting enrollment left a wrong key table on disk](bugs/bug-new-copied-key-table.md)
+- [The copy search blocked messages within one handheld](bugs/bug-new-copy-search-blocks-local-messages.md)
+- [A damaged token stops a node for good](bugs/bug-new-damaged-credentials.md)
+- [A survivor report with a damaged message was never sent](bugs/bug-new-damaged-report-is-never-sent.md)
+- [Each repeated scan of a damaged video sent further reports](bugs/bug-new-damaged-video-repeats-reports.md)
+- [Six departed drones kept a mayday off the next ferry](bugs/bug-new-departed-ferries.md)
+- [A later message displaced a stored one whose outbox records were both damaged](bugs/bug-new-displaced-message.md)
+- [A post got an absent author's incidents, but not their ends](bugs/bug-new-ends-of-absent-authors.md)
+- [The exports had only the first position of a mayday's sender](bugs/bug-new-export-lacks-sender-position.md)
+- [A failed start hid damage to the log](bugs/bug-new-failed-start-hides-loss.md)
+- [Intact videos got gaps](bugs/bug-new-false-video-gaps.md)
+- [No message crossed a partition without GPS](bugs/bug-new-ferry-without-gps.md)
+- [A former assignee read a later private text](bugs/bug-new-former-assignee-reads-text.md)
+- [A post with a full disk forgot its assignments and closures](bugs/bug-new-full-post-forgets-responses.md)
+- [A post with a full disk withheld a position from the assignee](bugs/bug-new-full-post-withholds-position.md)
+- [An assignee missed a private mayday that followed one to all hands](bugs/bug-new-further-private-text.md)
+- [A GPS outage erases a rescuer's last known position](bugs/bug-new-gps-outage-erases-position.md)
+- [A new enrollment repeated or lost the reports of a TIFF file that had grown](bugs/bug-new-grown-tiff-after-enrollment.md)
+- [A half-covered person is cleared](bugs/bug-new-half-covered-person.md)
+- [Hand-overs restarted a running command until its job failed](bugs/bug-new-hand-over-restarts-command.md)
+- [Two pages of the inbox's history listed the same repeat](bugs/bug-new-history-repeats-twice.md)
+- [A drone exited with 0 although it had the only copies](bugs/bug-new-incomplete-hand-over-exits-with-0.md)
+- [A drone never read the rest of an .SRT file that was still being written](bugs/bug-new-incomplete-subtitles.md)
+- [A new team member never got a private text](bugs/bug-new-inherited-private-text.md)
+- [A reinstallation left a device's address on its former interface](bugs/bug-new-installer-keeps-address-on-old-interface.md)
+- [A reinstalled device keeps its old IP address](bugs/bug-new-installer-keeps-address.md)
+- [Audio between the parts of a frame made false gaps, and hid real ones](bugs/bug-new-interleaved-audio.md)
+- [An interrupted start lost records of a backup, or hid a loss](bugs/bug-new-interrupted-start.md)
+- [A valid photo was refused when its converter died](bugs/bug-new-killed-photo-converter.md)
+- [A late datagram released a message's second copy](bugs/bug-new-late-datagram-releases-copy.md)
+- [A radio that appears after the service has started gets no address](bugs/bug-new-late-interface.md)
+- [A later assignee got an old position](bugs/bug-new-later-assignee-old-position.md)
+- [The assigning post sent a later private text to a former team member](bugs/bug-new-later-text-to-former-member.md)
+- [A lost receipt blocked the messages between the persons of one handheld](bugs/bug-new-local-gap.md)
+- [One lost acknowledgement left a stream `queued`](bugs/bug-new-lost-acknowledgement.md)
+- [After a lost acknowledgement, a picture stays queued](bugs/bug-new-lost-answer-keeps-picture-queued.md)
+- [A lost repeat blocked the repeats of later maydays](bugs/bug-new-lost-repeat.md)
+- [A mayday of an earlier run got no repeat behind a recovered message](bugs/bug-new-mayday-behind-recovered-message.md)
+- [Posts disagree on a mayday beside a reopened one](bugs/bug-new-mayday-beside-reopened-one.md)
+- [A mayday without a fix sent the assignee back to the first position](bugs/bug-new-mayday-without-fix.md)
+- [A new post merged two assigned findings](bugs/bug-new-merged-assignments.md)
+- [A new post merged two confirmed findings](bugs/bug-new-merged-confirmed-findings.md)
+- [A message's request never got an answer on a failing disk](bugs/bug-new-message-request-hangs-on-failing-disk.md)
+- [The rescuer page omitted alarms that followed earlier ones](bugs/bug-new-missing-page-alarms.md)
+- [Bursts and write buffers misled the measurement of an MJPEG stream's lag](bugs/bug-new-mjpeg-bursts.md)
+- [Jitter widens the uncertainty of a timely MJPEG stream](bugs/bug-new-mjpeg-jitter.md)
+- [The growing lag of an MJPEG stream misplaced findings](bugs/bug-new-mjpeg-lag.md)
+- [A watched video that was moved after an upgrade got a second row](bugs/bug-new-moved-video-after-upgrade.md)
+- [A new post shows closed incidents as open](bugs/bug-new-named-rescuer-lacks-closure.md)
+- [A named rescuer withheld incidents from a new post](bugs/bug-new-named-rescuer-withholds.md)
+- [A new post lost the answer to an open mayday](bugs/bug-new-new-post-loses-answer.md)
+- [The next flight's .SRT file misplaced the previous video's survivor](bugs/bug-new-next-flight-subtitles.md)
+- [An old cancellation ended a live mayday at a new post](bugs/bug-new-old-cancellation-in-catch-up.md)
+- [Loss in one direction took a link to its minimum rate](bugs/bug-new-one-way-loss.md)
+- [A radio that receives but cannot send hides an intact second radio](bugs/bug-new-one-way-radio.md)
+- [One withdrawn report kept a watched video's late positions from the command post](bugs/bug-new-one-withdrawn-frame.md)
+- [An outdated post sent a private text to a former team member](bugs/bug-new-outdated-post-discloses-text.md)
+- [An outdated post gave a replacement an ended assignment or an old position](bugs/bug-new-outdated-reassignment.md)
+- [An overruled closure hid an open mayday](bugs/bug-new-overruled-closure.md)
+- [An assignee lost a mayday that both posts showed as assigned](bugs/bug-new-overruled-first-mayday.md)
+- [The pages trusted the cursors of a lost disk](bugs/bug-new-page-after-restore.md)
+- [The owner's mayday had the handheld's position although a TAK device was elsewhere](bugs/bug-new-page-mayday-ignores-tak-position.md)
+- [Partitions multiplied the copies](bugs/bug-new-partitions-multiply-copies.md)
+- [A partner's refusal kept a mayday from being stored or repeated](bugs/bug-new-partner-refusal-blocks-mayday.md)
+- [A pause of 6 s slows a delayed link for minutes](bugs/bug-new-pause-wraps-baseline.md)
+- [A person who filled a narrow surface was cleared](bugs/bug-new-person-fills-narrow-surface.md)
+- [A photo that the handheld could not convert blocked later chat](bugs/bug-new-photo-blocks-later-chat.md)
+- [A photo with a trailer or a second band lost its ground position](bugs/bug-new-photo-with-trailer.md)
+- [A new or surviving post missed later changes](bugs/bug-new-post-misses-later-actions.md)
+- [A marker edit for one rescuer reached a post](bugs/bug-new-private-marker-edit.md)
+- [A cancellation that waited in a browser ended a later mayday](bugs/bug-new-queued-cancellation-ends-later-mayday.md)
+- [A read error removed the evicted findings](bugs/bug-new-read-error-empties-index-pages.md)
+- [One read error replaced intact credentials](bugs/bug-new-read-error-replaces-credentials.md)
+- [Read errors on a full disk deleted records and the mayday reserve](bugs/bug-new-read-errors-delete-data.md)
+- [A rescuer stayed assigned to a reassigned and closed finding](bugs/bug-new-reassigned-withdrawn-sighting.md)
+- [An automatic reassignment overruled operators](bugs/bug-new-reassignment-overrules-operator.md)
+- [A sender missed the receipt of a message that had moved](bugs/bug-new-receipt-after-hand-over.md)
+- [A recovered message read `delivered` while a recipient lacked it](bugs/bug-new-recovered-message-reads-delivered.md)
+- [A delivered message read `stored` and then `rejected`](bugs/bug-new-recovered-status.md)
+- [Recovery answers held back a new mayday](bugs/bug-new-recovery-delays-mayday.md)
+- [One earlier refusal cancelled a mayday's late repeat](bugs/bug-new-refusal-cancels-late-repeat.md)
+- [One refusing neighbor slowed the repair to an intact one](bugs/bug-new-refusing-neighbor-slows-repair.md)
+- [A file that was removed from a full disk was lost](bugs/bug-new-removed-file-on-full-disk.md)
+- [A renamed interface kept the radio's address](bugs/bug-new-renamed-interface-keeps-address.md)
+- [A new post merged a reopened incident with a later one](bugs/bug-new-reopened-incident-merged.md)
+- [An incident no longer had `repeated_at`](bugs/bug-new-repeated-at.md)
+- [A replaced assignee never got the assignment](bugs/bug-new-replaced-assignee.md)
+- [Nobody updated an assignee after a post's replacement](bugs/bug-new-replacement-post-updates.md)
+- [The copy of a survivor report had no pictures](bugs/bug-new-report-copy-pictures.md)
+- [A rescuer missed a later mayday, a stop notice or a likely finding](bugs/bug-new-rescuer-alerts.md)
+- [`resend` reopened an urgent text, and duplicated a mayday](bugs/bug-new-resend-reopens-text.md)
+- [A resent urgent text stayed open on a rescuer's replacement](bugs/bug-new-resent-text-stays-open.md)
+- [A restart cancelled the late repeat of a mayday](bugs/bug-new-restart-cancels-late-repeat.md)
+- [Restarts without free inodes used up the mayday reserve](bugs/bug-new-restarts-use-the-reserve.md)
+- [A restore makes a revoked phone's token valid again](bugs/bug-new-restore-revives-a-phone.md)
+- [A resumed submit splits its batch if its first file differs](bugs/bug-new-resumed-submit.md)
+- [The first key on a new page of the review grid did nothing](bugs/bug-new-review-page-scroll.md)
+- [Revoking a destroyed post deleted a stored picture that nobody had](bugs/bug-new-revoked-post-releases-picture.md)
+- [A delay that only TIMESYNC showed kept a stale direction](bugs/bug-new-round-trip-keeps-direction.md)
+- [Slow round trips removed the positions of timely telemetry](bugs/bug-new-round-trip-removes-positions.md)
+- [Scanning one card on two handhelds raised a finding's probability](bugs/bug-new-same-card-on-two-handhelds.md)
+- [A new post lacked the searched ground](bugs/bug-new-searched-ground-lost.md)
+- [A second post sent the assignee back to the first position](bugs/bug-new-second-post-old-position.md)
+- [The second revocation of an assigned phone was silent](bugs/bug-new-second-revocation-of-phone.md)
+- [The uploads of two tabs blocked maydays](bugs/bug-new-second-tab-blocks-mayday.md)
+- [A message that timed out was taken for unsent](bugs/bug-new-send-timeout.md)
+- [Restarts of a sender delayed and reordered its stored messages](bugs/bug-new-serial-stream-checks.md)
+- [A pause of all nodes ended their links](bugs/bug-new-shared-pause-expires-links.md)
+- [An .SRT file that ended early lost against that of another flight](bugs/bug-new-short-subtitles.md)
+- [The author of an abandoned message was not told](bugs/bug-new-silent-abandonment.md)
+- [The end of a relay of the gimbal removed all later ground positions](bugs/bug-new-silent-gimbal-relay.md)
+- [A clock slew hid a congestion](bugs/bug-new-slew-hides-congestion.md)
+- [After a restore with a slow clock, a saved cursor hid a mayday](bugs/bug-new-slow-clock-hides-inbox-entries.md)
+- [A gimbal that reported once a second misplaced survivors](bugs/bug-new-sparse-gimbal-reports.md)
+- [A catch-up closed a reopened mayday](bugs/bug-new-stale-closure.md)
+- [A stale directory delayed urgent texts after a partition](bugs/bug-new-stale-directory.md)
+- [A new video took the positions of an older flight's .SRT file](bugs/bug-new-stale-subtitles.md)
+- [A repair tried neighbors with stalled disks in turn](bugs/bug-new-stalled-neighbors.md)
+- [All-hands messages starved a handheld's stream checks](bugs/bug-new-starved-stream-check.md)
+- [A message showed as stored while its predecessor showed as queued](bugs/bug-new-status-order.md)
+- [`submit --watch` took the next flight's .SRT file during a scan](bugs/bug-new-subtitles-replaced-during-scan.md)
+- [A hot roof elsewhere in a frame hid a faint person](bugs/bug-new-surface-takes-contrast.md)
+- [TAK confirmed a cancellation that it never sent](bugs/bug-new-tak-cancellation-not-sent.md)
+- [Further faults of the TAK gateway](bugs/bug-new-tak-gateway.md)
+- [The TAK gateway moved a mayday to a wrong position](bugs/bug-new-tak-moves-mayday.md)
+- [A team's answer omitted the outsider who had asked](bugs/bug-new-team-answer-misses-guest.md)
+- [A new team member waited for the assigning post](bugs/bug-new-team-member-waits.md)
+- [The throttle undercut its guaranteed rate on a slow mesh](bugs/bug-new-throttle-on-slow-mesh.md)
+- [New traffic starves the repair of acknowledged items](bugs/bug-new-traffic-starves-repair.md)
+- [Two cards at one mount point shared a batch](bugs/bug-new-two-cards-share-a-batch.md)
+- [Old and new devices form two networks in an upgrade (open)](bugs/bug-new-two-networks-in-an-upgrade.md)
+- [Two posts overwrote each other's updates](bugs/bug-new-two-responsible-posts.md)
+- [An incident for two teams reached the post](bugs/bug-new-two-team-incident-reaches-post.md)
+- [A full inbox deleted the messages of a phone that was not paired](bugs/bug-new-unpaired-phone-message-deleted.md)
+- [Two cases gave no notice about an unpaired phone](bugs/bug-new-unpaired-phone-without-notice.md)
+- [N closed a survivor whose crop was never shown](bugs/bug-new-unseen-crops.md)
+- [A handheld's unset clock locked its phones out](bugs/bug-new-unset-clock-locks-out-phones.md)
+- [A handheld adopted a group key that was wrapped for another device](bugs/bug-new-unverified-group-key.md)
+- [An update that overtook its maydays kept a closed one open](bugs/bug-new-update-overrules-closure.md)
+- [The upgrade sent a mayday's private text to every handheld](bugs/bug-new-upgrade-loses-channels.md)
+- [A post that was upgraded from b029730 during a scan lost its own findings](bugs/bug-new-upgrade-loses-own-finding.md)
+- [A transient read error deleted an uploaded video](bugs/bug-new-upload-read-error.md)
+- [A video upload failed because the store removed a file](bugs/bug-new-upload-syncs-the-store.md)
+- [An urgent message was marked read off the screen](bugs/bug-new-urgent-message-read-off-screen.md)
+- [An urgent photo raised no alarm at the console](bugs/bug-new-urgent-photo-raises-no-alarm.md)
+- [A second urgent photo joined the incident of the first](bugs/bug-new-urgent-photos-merge.md)
+- [Urgent texts kept ordinary messages off a ferry](bugs/bug-new-urgent-texts-fill-ferry.md)
+- [Other people's urgent texts used up a full disk's reserve for maydays](bugs/bug-new-urgent-texts-use-the-reserve.md)
+- [A video's copy without subtitles took the original's positions](bugs/bug-new-video-copy-without-subtitles.md)
+- [Waiting jobs starved messages, and a split pair never finished its job](bugs/bug-new-waiting-jobs-and-split-pairs.md)
+- [Uploads over weak links make a drone refuse a good link's jobs](bugs/bug-new-weak-uploaders.md)
+- [A withdrawn false alarm muted a person 7 m from it](bugs/bug-new-withdrawal-mutes-nearby-person.md)
+- [A withdrawn false alarm kept another person from being reported](bugs/bug-new-withdrawal-mutes-other-person.md)
+- [A withdrawn sighting kept a closed finding open](bugs/bug-new-withdrawn-sighting-stays-assigned.md)
+- [Zeroed sectors beside silent audio gave "nobody found"](bugs/bug-new-zeros-beside-silence.md)

@@ -4,7 +4,7 @@
 
 An all-hands message was a flood, backed by a task for each recipient on the sender and on both custodians. Relays dropped floods above 20 a second, and the fallback was one unicast for each handheld.
 A burst of 50 maydays a second thus turned into 125,000 routed unicasts a second. The design's authors measured that 4.5% of 500 maydays had not reached the command staff 12 s after the last, with half of the jobs late.
-The same tasks made absent handhelds [delay storage](bug-new-absent-handhelds-delay-storage.md) and [keep a mayday off a ferry](bug-new-all-hands-mayday-misses-ferry.md). Every receipt also crossed the mesh alone.
+The same tasks made absent handhelds [delay storage](bugs/bug-new-absent-handhelds-delay-storage.md) and [keep a mayday off a ferry](bugs/bug-new-all-hands-mayday-misses-ferry.md). Every receipt also crossed the mesh alone.
 
 ## What each part gains
 

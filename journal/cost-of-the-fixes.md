@@ -34,7 +34,7 @@ In the last pair of the first two series, where the host was quietest, latency i
 In the third series, the median processor time is 5% higher and control traffic 4% higher. The p99 of urgent messages was 96 to 115 ms instead of 85 to 102 ms.
 In the fourth, the median processor time is 7% higher, which is within the range of f086509, and control traffic 3% higher. The p99 of urgent messages was 99 to 115 ms instead of 82 to 198 ms.
 
-The other pairs mostly measure the host. In the worst run, the machine lost over 40% of its processor time, and 79 jobs had no recorded outcome. A later, smaller run traced such jobs to [a fault of the testbed](bug-new-bench-misses-withdrawn-jobs.md). I did not trace the violations of P4, and
+The other pairs mostly measure the host. In the worst run, the machine lost over 40% of its processor time, and 79 jobs had no recorded outcome. A later, smaller run traced such jobs to [a fault of the testbed](bugs/bug-new-bench-misses-withdrawn-jobs.md). I did not trace the violations of P4, and
 f086509 had no run under such a loss. In the pair with a wait of about 330 s, the new code was worse, so a cost on a starved host is not ruled out.
 
 On another 32-core machine, beside other tests, commit 344705e ran three scenarios for 120 s with seed 27211, without a violation. The shares of jobs on time were 99.93% for peak, 99.93% for crash and 99.23% for mixed-faults.

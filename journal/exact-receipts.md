@@ -5,7 +5,7 @@
 A receipt for message n stood for every earlier message of its stream, at the recipient, in each drone's marks and at the sender. That is right only while the sender's chain of predecessors is whole.
 Once a disk fault broke the chain, a successor's receipt deleted a message that nobody had delivered. So nothing could ever be skipped, and four mechanisms tried to restore the chain: a search for copies,
 stored predecessors, a poll of every drone before giving up, and a poll for marks. Six known issues remained: two lost or blocked messages for good, one left them on the drones, and in three a wall clock decided.
-[An earlier entry](bug-new-displaced-message.md) had already shown that no rule keeps both the order and the delivery.
+[An earlier entry](bugs/bug-new-displaced-message.md) had already shown that no rule keeps both the order and the delivery.
 
 ## How a receipt names its messages
 

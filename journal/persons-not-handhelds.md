@@ -21,7 +21,7 @@ If the handheld loses its disk, it also forgets which callsigns were used.
 
 ## Whether the phone has it
 
-[Bug 129](bug-129-phone-access.md) rejected a state for each person, because it would have changed the receipts of every message. That was the wrong place to look.
+[Bug 129](bugs/bug-129-phone-access.md) rejected a state for each person, because it would have changed the receipts of every message. That was the wrong place to look.
 A phone already acknowledges its inbox. Its handheld now sends an ordinary, internal message to the senders of the entries that name the phone, answer it or assign it.
 Messages to groups cost nothing more, and `delivered` keeps its documented meaning. A lost receipt leaves the state `unconfirmed`, which is still true, so the receipt needs no recovery of its own.
 
@@ -31,7 +31,7 @@ The time of a phone's last request travels in its handheld's position report, in
 
 ## Guests of a team
 
-[The first fix](bug-new-team-answer-misses-guest.md) rejected adding guests in the handheld, because each message would wait for a scan of 12 hours of the inbox. It then grew
+[The first fix](bugs/bug-new-team-answer-misses-guest.md) rejected adding guests in the handheld, because each message would wait for a scan of 12 hours of the inbox. It then grew
 a queue of copies in the browser, and four more fixes. The scan was never needed: the handheld sees each delivery as it arrives, and keeps ten guests for each team. A guest is then a recipient of the team's
 message itself, so there is no copy to lose or to reorder. One scan after the upgrade finds the earlier guests. The page's 150 lines for copies became 20.
 

@@ -1,7 +1,7 @@
 # Repair lanes
 
 **Problem.** The rate of an idle link is an estimate, and repairs were paced by it. Each correction added a guess: a required speed-up, a ratio of waits, two sizes of batches,
-a loss of score, disk probes, and two token buckets with shared tokens. Five known issues remained, in each of which a second lost drone could lose stored data. [The history](bug-new-traffic-starves-repair.md) has 233 lines.
+a loss of score, disk probes, and two token buckets with shared tokens. Five known issues remained, in each of which a second lost drone could lose stored data. [The history](bugs/bug-new-traffic-starves-repair.md) has 233 lines.
 
 **Decision.** One rule paces all offers and queries: a window for each drone and class, sized by what that drone has answered. One rule corrects a bad choice: each overdue offer allows one more on another lane.
 
@@ -34,7 +34,7 @@ so most batches waited a round trip for one retransmission, and were then taken 
 
 ## The stall that was never diagnosed
 
-[One repair stall](bug-new-traffic-starves-repair.md) lost texts in 5 of 8 runs, with 2,000 texts and a fast link beside narrow ones, and was put down to a tester's proxy. It was real.
+[One repair stall](bugs/bug-new-traffic-starves-repair.md) lost texts in 5 of 8 runs, with 2,000 texts and a fast link beside narrow ones, and was put down to a tester's proxy. It was real.
 In the simulator, with round trips of 2 and 20 ms, the old code took over 5 s on 7 of 16 seeds, and 9.8 s at worst. Lanes take 3.4 to 4.2 s (`TestLargeBacklogKeepsAFastLinkBusyBesideNarrowLinks`).
 I did not trace the old cause. The likely one is that offers on the narrow links held the budget that all neighbors shared.
 

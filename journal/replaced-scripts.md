@@ -8,7 +8,7 @@ The bugs of f086509 came with 230 scripts, which are not in this repository. Thr
 | `cancelled_mayday_stays_open` | The inbox lists the early repeat of a mayday under `repeats`, so that `deliveries` keeps its order | It reads both lists |
 | `concurrent_revokes_keep_group_key` | A key table has an entry with the ID 0, which is the secret's digest | It skips that entry |
 | `mixed_load`, rule A14 | The handheld adds `after` to a mayday and `version` to a marker | It ignores that one field of each type |
-| `mixed_load`, rule A7 | A post [sends an assignee the whole of a long private text](bug-new-assignee-lacks-text.md) as chat | It accepts each part of an assigned text once for each assignment, at the assignee and the assigning post |
+| `mixed_load`, rule A7 | A post [sends an assignee the whole of a long private text](bugs/bug-new-assignee-lacks-text.md) as chat | It accepts each part of an assigned text once for each assignment, at the assignee and the assigning post |
 
 **Second readers**, all models, confirmed that the first two scripts still show their bugs on f086509. They found two of my rules too weak. A14 first ignored every field that the request lacked.
 A7 first accepted a text that was never assigned, and a second copy of a part. It now rejects both of that reader's doctored records. A14 accepts any value of the added field.

@@ -52,7 +52,7 @@ The price is that an image, unlike a restore, can still give such a job a second
 
 **Refusals.** A client saw each refusal before its sync, so a crash could replace `no_standby` by an earlier `upload_timeout`. A client now waits up to 0.2 s for that sync. A refusal after a restart keeps the last stored reason, and its `detail` names the restart.
 I first gave it the reason `restarted`. That is documented as obsolete, an independent checker rejected it, and it differs from what a client saw more often than the stored reason does.
-A failure cannot be shown before its sync ([bug 305](bug-305-outcome-waits-for-sync.md)), but `overdue` can, because it decides nothing.
+A failure cannot be shown before its sync ([bug 305](bugs/bug-305-outcome-waits-for-sync.md)), but `overdue` can, because it decides nothing.
 
 | | Before | After |
 |---|---|---|

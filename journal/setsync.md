@@ -3,7 +3,7 @@
 ## The problem
 
 Four catch-ups each had their own packets and special cases: two in the incident log, one for bulletins, and the unicasts behind an all-hands flood. That of the bulletins answered any
-difference with every held ID, up to 64 KB, moved one batch every 500 ms, and had once [starved the group key](bug-new-bulletin-inventory.md). The mission log needs the same for
+difference with every held ID, up to 64 KB, moved one batch every 500 ms, and had once [starved the group key](bugs/bug-new-bulletin-inventory.md). The mission log needs the same for
 millions of events whose index is on disk, between a post and 2,500 handhelds.
 
 ## Options

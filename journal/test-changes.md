@@ -108,11 +108,11 @@ A model that wrote none of these changes read the diff of every test and checker
 | Test or rule | Change | Verdict |
 |---|---|---|
 | `P3-no-gap` of the independent check | 046610a excused a gap behind any rejected message, without a test | **Weaker**, and narrowed. A drone's copy shows that the disk had accepted the message, so it is no longer excused. Three doctored records cover the rule |
-| `autopilot.TestSlowRoundTripKeepsThePoseOfTimelyTelemetry` | A symmetric congestion may count twice as long, and the congested uplink became a known issue | **Weaker**, since [its fix was undone](bug-new-slew-hides-congestion.md). The first limit is back, as `TestKnownIssueCongestedUplinkWidensTheUncertainty` |
+| `autopilot.TestSlowRoundTripKeepsThePoseOfTimelyTelemetry` | A symmetric congestion may count twice as long, and the congested uplink became a known issue | **Weaker**, since [its fix was undone](bugs/bug-new-slew-hides-congestion.md). The first limit is back, as `TestKnownIssueCongestedUplinkWidensTheUncertainty` |
 | The known issue's overload seed 18011 | Replaced by 52042 when it passed | It is now in `TestRandomOverloadTrials` |
 | `job.TestRollbackOfAPendingLateJobWaitsForPausedDrones` | A pause of 4 s instead of 6 s | **Weaker**. The known issue `RestoredJobIsDecidedAgain…` keeps the 6 s |
 | `api.TestRefusalNeedsNoDisk` | The disk stalls only after the job's first sync | As strict, together with `TestRefusalOnAStalledDiskCreatesNoJob`, which requires the status 429 for the earlier stall |
-| `api.TestSlowImageHoldsUpNoOtherRequest` | It repeats a request after the status 429 | As strict, together with [two tests on virtual time](bug-136-tests-fail-on-busy-host.md) |
+| `api.TestSlowImageHoldsUpNoOtherRequest` | It repeats a request after the status 429 | As strict, together with [two tests on virtual time](bugs/bug-136-tests-fail-on-busy-host.md) |
 | `message.TestSenderThatLearnsOfCustodyAfterARestartStillCollectsTheReceipt` | It waits for four syncs | As strict, because `stored` is now shown only once it is synced |
 | `camera.TestImageGetsThePoseOfItsExposure`; the gimbal test of `autopilot` | The mount, and no longer a heard gimbal, says whether a camera is fixed | As strict. A silent gimbal still gives no pose |
 | The three tests that hide a device's key | They skip on a system without namespaces | Accepted. The node logs a warning there, and the manual states that limit |

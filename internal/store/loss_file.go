@@ -12,7 +12,7 @@ import (
 
 // Recovery, WriteBlocking and Close repair the damage that shows a loss. The file lossFileName therefore holds its description
 // until the event loop runs, and the writes with which the node has reacted to HasLostWrites are synced.
-// See journal/bug-new-failed-start-hides-loss.md.
+// See journal/bugs/bug-new-failed-start-hides-loss.md.
 const lossFileName = "unreported.loss"
 
 // readLossFile takes over the loss of a start that has failed.

@@ -10,7 +10,7 @@ import (
 )
 
 // DefaultMinConfidence was chosen on the validation images, by the number of images with people that it clears; see
-// journal/bug-138-operating-point.md.
+// journal/bugs/bug-138-operating-point.md.
 const DefaultMinConfidence = 0.37
 
 // Detect returns the people in frame that have at least minConfidence, the most confident first. It

@@ -13,7 +13,7 @@ const (
 	// The radii, in cells, within which a cell is compared with a cold surface, and at which the scene must surround it.
 	coldNeighborRadius, coldSurroundingRadius = 3, 16
 	// Textured ground extends sceneMarginBulkCount widths of the histogram's bulk beyond that bulk, and a surface lies at least
-	// minSurfaceBulkCount beyond it. journal/bug-new-cold-surface-of-any-shape.md has the measurements.
+	// minSurfaceBulkCount beyond it. journal/bugs/bug-new-cold-surface-of-any-shape.md has the measurements.
 	sceneMarginBulkCount, minSurfaceBulkCount = 6, 18
 )
 

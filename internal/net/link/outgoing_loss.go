@@ -15,7 +15,7 @@ const (
 // outgoingLossMeter detects a radio that loses more packets toward the neighbor than from it, which path.loss does not
 // show. The sender's own losses include the drops of full queues, so they count only if they outlast a rate far below
 // what the link has delivered. A sender that joins others at a queue may pass that test by mistake. Its loss then
-// rises with its rate, which revokes the confirmation. See journal/bug-new-one-way-loss.md.
+// rises with its rate, which revokes the confirmation. See journal/bugs/bug-new-one-way-loss.md.
 type outgoingLossMeter struct {
 	meanLoss      float64 // losses behind a queueing delay count as deliveries
 	confirmedLoss float64

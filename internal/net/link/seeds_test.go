@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-// journal/bug-310-link-seeds.md has the fault that each seed showed.
+// journal/bugs/bug-310-link-seeds.md has the fault that each seed showed.
 func TestRegressionSeeds(t *testing.T) {
 	for _, entry := range []struct {
 		runTest func(*testing.T)

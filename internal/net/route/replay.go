@@ -11,7 +11,7 @@ import (
 // A change of a record is announced only when it happens, so the drones of another partition miss it. A drone that gains a link to a
 // drone that was unreachable therefore replays its directory in the spare room of its beacons, latest change first.
 // The receiver announces the records that are news to it as changes, so no other drone needs to replay.
-// See journal/bug-new-stale-directory.md.
+// See journal/bugs/bug-new-stale-directory.md.
 
 const (
 	// replayPassCount passes each start in a new beacon at the latest change, because a new link is usually weak and loses beacons.

@@ -9,7 +9,7 @@ import (
 
 // A mayday's predecessors may be out of reach or too large for the recipient's disk, and its sender may be unable to repeat it.
 // The recipient then adds a repeat to its own inbox. That takes nothing of the mayday's stream and causes no receipt, so the
-// original and its predecessors still arrive in order. See journal/bug-new-lost-repeat.md.
+// original and its predecessors still arrive in order. See journal/bugs/bug-new-lost-repeat.md.
 const (
 	// localRepeatDelay lets the predecessors, or the sender's own repeat, arrive first.
 	localRepeatDelay = 4 * time.Second

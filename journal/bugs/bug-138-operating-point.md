@@ -4,7 +4,7 @@
 
 **How it showed.** f086509 gave `nobody_found` for 7 of the 171 validation images with people, and b029730 for 4.
 
-**Cause.** The threshold of 0.45 was [chosen](detector-training.md) by the recall of single people and the false alarms per image. It was kept when the second network changed the scores.
+**Cause.** The threshold of 0.45 was [chosen](../detector-training.md) by the recall of single people and the false alarms per image. It was kept when the second network changed the scores.
 Nobody had counted the images in which *every* person is missed, which is the error that ends a search.
 
 **Fix.** The default threshold is 0.37. The weights are unchanged. The table comes from `swarmnet scan --json` on the JPEG files of HIT-UAV.

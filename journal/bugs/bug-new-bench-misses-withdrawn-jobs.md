@@ -1,6 +1,6 @@
 # The testbed reported refused jobs as having no outcome
 
-**Found by** a developer, a model, in [a peak run on a starved host](cost-of-the-fixes.md) that ended with 79 such jobs.
+**Found by** a developer, a model, in [a peak run on a starved host](../cost-of-the-fixes.md) that ended with 79 such jobs.
 
 **How it showed.** This command ended with 10 of 2,442 jobs missing. None had been accepted, and the history had only their submissions.
 

@@ -1,6 +1,6 @@
 # Bug 302: a post's memory grew by 0.8 KB with each incident
 
-**Found by** the measurement in [open-state.md](open-state.md). At 300 new findings a second, a post needed 0.85 GB more each hour.
+**Found by** the measurement in [open-state.md](../open-state.md). At 300 new findings a second, a post needed 0.85 GB more each hour.
 
 **Cause.** A post kept the index entry of every incident in memory.
 

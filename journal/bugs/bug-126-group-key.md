@@ -22,7 +22,7 @@ If the union has more, `CompleteGroupKey` starts a later epoch. No table of a di
 
 - The suggested fix was to export the whole table. That passes the scripts, but a rescuer who walks into a partition has the same problem with no export at all.
 - Sealing under an older key until the table is complete would need the older tables too, and would let a revoked device read on.
-- [The first design](key-rotation.md) withheld the table from handhelds, because every drone in range would push it in the urgent class. The handheld's own
+- [The first design](../key-rotation.md) withheld the table from handhelds, because every drone in range would push it in the urgent class. The handheld's own
   bulletin is still urgent, and the rest now follows in the bulk class. A handheld that leaves all informed drones within those seconds still carries only a part.
 - I first wanted `publish` to sign a losing `move` again. It cannot know which of two moves the operator made last, so it lists the differences and exits with an error.
 - Importing a clashing enrollment would revoke the working device with that ID. `publish` refuses before it sends anything.

@@ -1,6 +1,6 @@
 # Bug 313: a job command or a video's decoder can read the device's key
 
-**Found by** the authors, who are models, as a documented limit of [external commands](external-commands.md).
+**Found by** the authors, who are models, as a documented limit of [external commands](../external-commands.md).
 
 **Cause.** Both run as the device's user, who owns the key file.
 

@@ -1,6 +1,6 @@
 # Bug 311: checker rules and tests that were loosened
 
-**Found by** the reviewer of the [test changes](test-changes.md), a model. The network fixer, a model that wrote none of those changes, checked each against the current code.
+**Found by** the reviewer of the [test changes](../test-changes.md), a model. The network fixer, a model that wrote none of those changes, checked each against the current code.
 
 | Change | Now | What shows it |
 |---|---|---|

@@ -19,7 +19,7 @@ My first plan was to change `FoldCallsign`. Phones are stored under that functio
 
 ## Still open: one export on two devices
 
-Both devices have the same key, so whichever a drone reaches can acknowledge a message. [The detector](duplicate-keys.md) raises `duplicate_key` on both. I considered two fixes and built neither.
+Both devices have the same key, so whichever a drone reaches can acknowledge a message. [The detector](../duplicate-keys.md) raises `duplicate_key` on both. I considered two fixes and built neither.
 If both stopped acknowledging during the fault, `delivered` would be true, but neither rescuer would get an order or a mayday behind the stream's window. Delivering to both needs an identity for each
 device, and a cloned card has none that differs. Before the detection, and across a partition, no system can tell the two from one device that restarts.
 

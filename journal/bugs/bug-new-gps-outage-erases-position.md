@@ -1,6 +1,6 @@
 # A GPS outage erases a rescuer's last known position
 
-**Found by** the tester of a position fix, a model. A handheld had a fix and then none for 28 s. Its mayday without a position had none at the post or the assignee, although [incidents.md](../docs/incidents.md) promises the last known one.
+**Found by** the tester of a position fix, a model. A handheld had a fix and then none for 28 s. Its mayday without a position had none at the post or the assignee, although [incidents.md](../../docs/incidents.md) promises the last known one.
 
 **Cause.** `publishPosition` repeats only a TAK device's expired position, with its age. Without one, the report has no position, and replaces the post's previous report.
 

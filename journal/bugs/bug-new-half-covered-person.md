@@ -4,7 +4,7 @@
 
 **How it shows.** The detector misses a quarter of the people of whom one half is covered. If nobody else is in view, the verdict is `nobody_found`.
 
-**Cause.** Half of a person of 12 by 19 pixels is a warm spot, and streets have many. [Training with more occlusion](joint-training.md) traded these people against others.
+**Cause.** Half of a person of 12 by 19 pixels is a warm spot, and streets have many. [Training with more occlusion](../joint-training.md) traded these people against others.
 
 **Attempt.** The verdict could be `inconclusive` if the best box is a little below the threshold of 0.37. On the test split of HIT-UAV, the upper or lower half of one person
 in each of 355 images was painted in the median of its surroundings.
