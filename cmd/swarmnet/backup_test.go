@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -98,13 +99,20 @@ func TestBackupOfABusyHandheldRestoresItsEarlierMessagesAndUnpairsItsPhones(t *t
 
 func TestBackupOfADroneRestoresItsCopies(t *testing.T) {
 	m := openRecordedMission(t, "testdata/mission-format-4.tar.gz")
-	expectedCount := m.startDrone(0)()
+	// A drone recovers all its copies in its first tick, which a request for the metrics can precede.
+	awaitCopyCount := func(countCopies func() int) (count int) {
+		for deadline := time.Now().Add(upgradeTimeout); count == 0 && time.Now().Before(deadline); {
+			count = countCopies()
+		}
+		return count
+	}
+	expectedCount := awaitCopyCount(m.startDrone(0))
 	require.NotZero(t, expectedCount)
 	address := m.waitForMatch(`metrics and health.*"address":"([^"]+)"`, func() ([]byte, error) { return os.ReadFile(m.getPath("d0.log")) })
 	_, err := client.New(client.Endpoint{URL: address, Token: "a token of another node"}).OpenBackup(t.Context())
 	require.ErrorContains(t, err, "API token")
 	m.runSuccessfully("backup", "--api", address, "--token-file", "data/d0/api.token", "d0.backup")
-	require.Equal(t, expectedCount, m.restoreInSecondMission(t, "d0.backup", "d0").startDrone(0)())
+	require.Equal(t, expectedCount, awaitCopyCount(m.restoreInSecondMission(t, "d0.backup", "d0").startDrone(0)))
 }
 
 func TestRestoreTakesACopiedDirectoryOfEveryFormatAndNamesItsDamage(t *testing.T) {

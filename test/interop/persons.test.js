@@ -145,7 +145,8 @@ test("sends a long mayday text whole, and names the excess of one that is too lo
 });
 
 test("labels a message that is out of order or delayed, and moves an early one behind its predecessor", async () => {
-  const { deliveries: [template] } = await swarm.deliverMessage("h14", { to: ["h13"], text: "Template" }).then(() => swarm.request("/v1/handhelds/h13/inbox?tail=1"));
+  await swarm.deliverMessage("h14", { to: ["h13"], text: "Template" });
+  const template = (await swarm.request("/v1/handhelds/h13/inbox?tail=20")).deliveries.find(({ text }) => text === "Template"); // the closure of an earlier test's mayday may follow it
   const createEntry = (text, offset, fields) => ({ ...template, id: text, text, cursor: template.cursor + offset, ...fields });
   const pages = [
     { deliveries: [], repeats: [createEntry("Stay out", 1, { flag: "early" }), createEntry("Old order", 2, { flag: "late", sent_at: "2027-01-01T10:00:00Z" })] },
