@@ -22,6 +22,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Restarts: incarnations, tombstones and the recovery of a handheld](restarts.md)
 - [A restart is a crash unless a tombstone says otherwise](crash-or-rollback.md)
 - [Restore is an operation](restore-operation.md)
+- [A refusal after a restart names no cause](refusal-cause.md)
 - [Leases that need progress, and cost little in a long queue](progress-and-backlog.md)
 - [The second copy: over the mesh or from the handheld](second-copy.md)
 - [Lossless compression of raw thermal files](raw-compression.md)

@@ -26,8 +26,8 @@ type undecidedJob struct {
 	refuseAt time.Time
 }
 
-// getRefusalTime returns when a client gets the refusal although the ledger has not synced it. A crash can change the
-// reason of such a refusal, so a job that is on disk first waits for that sync.
+// getRefusalTime returns when a client gets the refusal although the ledger has not synced it. A crash replaces the
+// reason of such a refusal by job.ReasonRestarted, so a job that is on disk first waits for that sync.
 func (j undecidedJob) getRefusalTime() time.Time {
 	if j.Ticket.IsDurable() {
 		return j.refuseAt.Add(job.SyncAllowance)

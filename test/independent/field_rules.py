@@ -153,8 +153,6 @@ def check_field_jobs(evidence: Evidence, exchanges: list[Exchange], faults: Faul
 def check_outcomes(evidence: Evidence, named: list[Exchange], finals: list[Exchange], faults: Faults) -> None:
     """Requires one outcome. Only a handheld that has lost its disk may say meanwhile that it is recovering, or that the outcome is unknown."""
     first = finals[0]
-    # A refusal cannot wait for a stalled disk, so nothing may have recorded its reason.
-    compared_fields = ("state", "result") if first.key in faults.stalled_keys and first.body["state"] == "refused" else ("state", "result", "reason")
     for exchange in named:
         job = exchange.body
         if job["state"] in ("accepted", "succeeded"):
@@ -167,7 +165,9 @@ def check_outcomes(evidence: Evidence, named: list[Exchange], finals: list[Excha
         if has_lost_disk and first.key in faults.untraceable_keys and (job["state"] == "unknown" or is_decided_again):
             continue
         if exchange.sent_s > first.answered_s and not (has_lost_disk and job.get("recovering")):
-            is_same = all(job.get(name) == first.body.get(name) for name in compared_fields)
+            # A refusal cannot wait for a stalled disk, and an older disk lacks it. The reason "restarted" names no other cause.
+            may_lack_cause = (first.key in faults.stalled_keys or has_lost_disk) and job["state"] == "refused" and job.get("reason") == "restarted"
+            is_same = all(job.get(name) == first.body.get(name) for name in ("state", "result", *([] if may_lack_cause else ["reason"])))
             evidence.require("P2-one-outcome", is_same, "%s was %s (%s), then %s (%s)", job["id"], first.body["state"], first.body.get("reason"), job["state"], job.get("reason"))
 
 

@@ -28,6 +28,12 @@ class FieldRecord:
         del self.jobs[1:]
         self.jobs[0].answered_s, self.jobs[0].body["state"] = answered_s, state
 
+    def refuse_during_stall(self, later_reason: str) -> None:
+        """Shows the job as refused for no_standby during a disk stall, and then for later_reason."""
+        self.faults.stalled_keys.add("job")
+        for exchange, reason in zip(self.jobs, ("no_standby", "no_standby", later_reason)):
+            exchange.body = {**JOB, "state": "refused", "reason": reason, "drones": [], "copies": 0}
+
     def add_repeat(self, original_id: str, is_mayday: bool = True) -> None:
         """Puts a repeat of the message original_id first among the repeats."""
         self.messages["ab".index(original_id)].request["is_mayday"] = is_mayday
@@ -75,6 +81,7 @@ PERMITTED_EDITS = [
     lambda r: (r.faults.pauses_s.append((1, 3)), r.finish_job("refused", 3.3)),
     lambda r: (r.faults.pauses_s.append((1, 4)), r.finish_job("failed", 4.3)),
     lambda r: r.add_repeat("b"),
+    lambda r: r.refuse_during_stall("restarted"),
     lambda r: (r.faults.damaged.add("h1"), r.faults.damaged_ids.add("a"), r.deliveries.pop(0)),
     lambda r: (r.faults.destroyed.add("h0"), r.messages[0].body.update(state="stored"), r.deliveries.pop()),
     lambda r: (r.faults.rolled_back.add("h0"), r.jobs[2].body.update(state="pending", recovering=True)),
@@ -110,6 +117,7 @@ VIOLATIONS = [
     ("P2-one-outcome", lambda r: (r.faults.rolled_back.add("h0"), r.jobs[2].body.update(state="pending"))),
     ("P2-one-outcome", lambda r: (r.faults.rolled_back.add("h0"), r.jobs[2].body.update(state="unknown"))),
     ("P2-one-outcome", lambda r: (r.faults.interrupted_keys.add("job"), r.jobs[0].body.update(state="pending"), r.jobs[1].body.update(state="refused"), r.jobs[2].body.update(state="unknown"))),
+    ("P2-one-outcome", lambda r: r.refuse_during_stall("upload_timeout")),
     ("P2-one-outcome", lambda r: (r.faults.untraceable_keys.add("job"), r.jobs[2].body.update(result={}))),
     ("P2-one-outcome", lambda r: (r.faults.untraceable_keys.add("job"), r.jobs[2].body.update(state="pending"))),
     ("P2-one-outcome", lambda r: (r.faults.untraceable_keys.add("job"), r.jobs[2].body.update(state="refused", allow_late=True))),

@@ -103,10 +103,8 @@ func (l *ledger) addJob(job *openJob) {
 
 // writeRecord syncs the record, then publishes the state that it had at this call and runs then.
 func (l *ledger) writeRecord(job *openJob, then func()) {
-	if job.Ticket != nil {
-		job.Reason = job.Ticket.getReason()
-	} else if !job.State.IsFinal() {
-		job.Reason = ""
+	if !job.State.IsFinal() {
+		job.Reason = "" // an earlier release has stored one in pending records
 	}
 	operations := job.getOperations(job.isDurable)
 	writesInput := job.AllowLate && (job.State.IsFinal() || !job.isDurable && !job.isInputWritten)

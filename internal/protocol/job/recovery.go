@@ -62,21 +62,6 @@ func (s *Status) MayHaveBeenRefused() bool {
 	return s.IsRecovering && s.State == Pending && !s.AllowLate && !s.isRefusalPostponed
 }
 
-// getReason returns what a refusal would say now.
-func (t *Ticket) getReason() Reason {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return cmp.Or(t.reason, ReasonOverloaded)
-}
-
-// storeRefusalReason syncs the reason of a refusal that is becoming likely, so that a restart repeats it.
-// Most jobs are accepted sooner, and need no such write.
-func (r *Requester) storeRefusalReason(job *openJob, now time.Duration) {
-	if job.Ticket != nil && r.isDue(job.submittedAt+RefusalTimeout/3, now) && job.Reason != job.Ticket.getReason() {
-		r.writeRecord(job, nil)
-	}
-}
-
 // applyRestore follows recoverLedger. A backup may lack the outcome of any job that is open in it.
 //
 // A camera's jobs continue as after a crash. Nobody would submit their images again, and a second scan gives the same result.
@@ -144,7 +129,7 @@ func (r *Requester) tryEndRecovery(job *openJob, now time.Duration) bool {
 		}
 		r.endAsUnknown(job, "the handheld's disk is from a backup, and no drone in reach has sent the job's outcome")
 	case job.MayHaveBeenRefused() && (isHeld || isOnNoDrone):
-		r.writeOutcome(job, outcome{state: Refused, reason: cmp.Or(job.Reason, ReasonUploadTimeout), detail: "the handheld restarted before the job was accepted"}, false)
+		r.writeOutcome(job, newOutcome(Refused, ReasonRestarted), false)
 	case isHeld && hasAskedAll:
 		r.resumeJob(job, now)
 	case job.input != nil && (isSilent || job.State == Pending && hasAskedAll && rounds.coveredCount >= requeueRounds):

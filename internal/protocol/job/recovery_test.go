@@ -148,13 +148,13 @@ func TestRefusalThatAClientSawSurvivesACrash(t *testing.T) {
 			request.Ticket, request.IdempotencyKey = &Ticket{}, "scan-1"
 			id := s.submitJob(request)
 			s.Run(delay)
-			answer, isRefused := request.Ticket.Refuse(s.getStatus(id))
+			_, isRefused := request.Ticket.Refuse(s.getStatus(id))
 			require.True(t, isRefused)
 			s.startHandheld(s.handheld.Restart())
 			s.Filter = nil
 			s.ConnectAll()
 			recorded := s.waitForState(s.submitJob(request), 2*time.Second, State.IsFinal)
-			require.Equal(t, []any{id, Refused, answer.Reason}, []any{recorded.ID, recorded.State, recorded.Reason}, "%s, delay %v", name, delay)
+			require.Equal(t, []any{id, Refused, ReasonRestarted}, []any{recorded.ID, recorded.State, recorded.Reason}, "%s, delay %v", name, delay)
 			s.requireEmptyStores()
 		}
 	}

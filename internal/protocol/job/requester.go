@@ -181,7 +181,6 @@ func (r *Requester) advanceJob(job *openJob, now time.Duration) {
 		r.superviseDrones(job, now)
 	}
 	if !job.State.IsFinal() {
-		r.storeRefusalReason(job, now)
 		r.scheduleUpdate(job.timerAt)
 		r.isUploading = r.isUploading || job.phase == phaseUploading
 	}

@@ -106,7 +106,7 @@ func TestRestoreAppliesOnlyToTheJobsOfItsBackup(t *testing.T) {
 	s.Run(200 * time.Millisecond)
 	s.restartInIsolation()
 	status := s.waitForState(id, 2*time.Second, State.IsFinal)
-	require.Equal(t, []any{Refused, ReasonNoCoverage}, []any{status.State, status.Reason})
+	require.Equal(t, []any{Refused, ReasonRestarted}, []any{status.State, status.Reason})
 }
 
 func TestJobThatNeverLeftTheHandheldIsRefusedWithinTwoSecondsOnASlowDisk(t *testing.T) {

@@ -39,6 +39,9 @@ const (
 	ReasonExecutionFailed Reason = "execution_failed"  // the job kind reported an error
 	ReasonExecutorCrashed Reason = "executor_crashed"  // its executions crashed repeatedly
 	ReasonOutcomeUnknown  Reason = "outcome_unknown"   // see Unknown
+	// ReasonRestarted refuses a job that was pending at a start. It names no cause, because a client may have seen a
+	// refusal that this disk lacks, and any stored cause could contradict that one.
+	ReasonRestarted Reason = "restarted"
 )
 
 var reasonDetails = map[Reason]string{
@@ -49,6 +52,7 @@ var reasonDetails = map[Reason]string{
 	ReasonUnknownKind:     "no drone in reach offers this job kind",
 	ReasonStoreFull:       "no drone in reach can store the input",
 	ReasonUploadTimeout:   "the input did not reach two drones in time",
+	ReasonRestarted:       "the handheld restarted before the job was accepted",
 	ReasonDeadline:        "no result arrived before the deadline",
 	ReasonExecutorCrashed: "the job repeatedly crashed its executor or its drone",
 }

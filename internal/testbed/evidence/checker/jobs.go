@@ -82,6 +82,9 @@ func (c *checker) checkOutcome(record *history.Job) {
 		c.addViolation(P2, "%s committed %d outcomes: %s at %v, then %s at %v", record.ID, len(record.Outcomes),
 			outcome.Status, outcome.Time.Duration(), second.Status, second.Time.Duration())
 	}
+	if causes := listRefusalCauses(record); len(causes) > 1 {
+		c.addViolation(P2, "%s was refused with the different reasons %v", record.ID, causes)
+	}
 	if outcome.Status == job.Unknown && !c.mayBeUnknown(record, outcome) {
 		c.addViolation(P1, "%s ended as unknown, although its requester's disk was not damaged and the drones could answer", record.ID)
 	}
@@ -99,6 +102,16 @@ func (c *checker) checkOutcome(record *history.Job) {
 			c.addViolation(P2, "%s committed a result that does not match its image", record.ID)
 		}
 	}
+}
+
+// listRefusalCauses returns the distinct reasons of the job's refusals, without job.ReasonRestarted, which names no cause.
+func listRefusalCauses(record *history.Job) (causes []string) {
+	for _, outcome := range record.Outcomes {
+		if reason := outcome.Reason; outcome.Status == job.Refused && reason != nil && *reason != string(job.ReasonRestarted) && !slices.Contains(causes, *reason) {
+			causes = append(causes, *reason)
+		}
+	}
+	return causes
 }
 
 // isConsistentAfterRollback reports whether the outcome at index follows a rollback of the ledger and

@@ -88,3 +88,14 @@ func TestSilenceExcusesOnlyWhatNoDroneCouldAnswer(t *testing.T) {
 		})
 	}
 }
+
+func TestRefusalAfterARollbackMayNameNoSecondCause(t *testing.T) {
+	for reason, expectedCount := range map[job.Reason]int{job.ReasonNoStandby: 0, job.ReasonRestarted: 0, job.ReasonUploadTimeout: 1} {
+		r := newCorrectRun()
+		r.refuseJob("j0", history.Second)
+		r.getEvent(history.JobFinished, "j0").Reason = new(string(job.ReasonNoStandby))
+		r.crashHandheld(sender, 300*history.Second, history.DiskStale)
+		r.repeatEvent(history.JobFinished, "j0", 302*history.Second).Reason = new(string(reason))
+		require.Len(t, r.checkHistory(), expectedCount, reason)
+	}
+}

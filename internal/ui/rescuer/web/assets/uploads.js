@@ -16,7 +16,7 @@ const PARALLEL_JOB_COUNT = 3;
 const INPUT_LIFETIME_MS = 24 * 3600_000;
 const FILE_SAVE_TIMEOUT_MS = 5000;
 const PERMANENT_REASONS = ["execution_failed", "unknown_kind"];
-const OUTAGE_REASONS = ["no_coverage", "no_standby"];
+const OUTAGE_REASONS = ["no_coverage", "no_standby", "restarted"];
 
 /**
  * @typedef {object} Upload
