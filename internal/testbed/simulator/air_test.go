@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -42,6 +43,33 @@ func TestLightLoadFinishesOnEachWiFiProfile(t *testing.T) {
 		}
 		assert.Greater(t, result.Air.FramesPerMessage, report.Figure(4), profile)
 	}
+}
+
+func TestTrafficAccountsForTheAirAndTheUploads(t *testing.T) {
+	result := runOnWiFi(t, "two_radio", 4, 1, "")
+	var channelAirtime, kindAirtime, sentBytesPerS, receivedBytesPerS report.Figure
+	for _, channel := range result.Air.Channels {
+		channelAirtime += channel.Airtime
+	}
+	for _, rate := range result.Traffic.Frames {
+		kindAirtime += rate.Airtime
+		if rate.Radio == "handheld" && rate.Kind == "bulk" {
+			sentBytesPerS = rate.BytesPerS
+		}
+	}
+	for _, rate := range result.Traffic.Datagrams {
+		if rate.Protocol == "transfer" && rate.Path == "h>d" {
+			receivedBytesPerS += rate.BytesPerS
+		}
+	}
+	assert.InEpsilon(t, float64(channelAirtime), float64(kindAirtime), 1e-9)
+	assert.InEpsilon(t, float64(result.Jobs.Offered)*1000*float64(result.Jobs.MeanUploadKB)/4, float64(receivedBytesPerS), 0.25)
+	assert.Greater(t, sentBytesPerS, receivedBytesPerS)
+	assert.Less(t, 4*result.Traffic.CountersPerS["link_handshakes"], report.Figure(result.Counters["link_handshakes"]), "the warm-up does not count")
+
+	var summary strings.Builder
+	require.NoError(t, result.WriteSummary(&summary))
+	assert.Regexp(t, `(?s)\nhandheld +bulk +0\.\d+ .*\ntransfer/\d+ +h>d .*\ncounters/s: .*\nresult +PASS`, summary.String())
 }
 
 func TestLinkFaultsApplyToTheAir(t *testing.T) {

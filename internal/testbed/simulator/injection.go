@@ -56,14 +56,17 @@ type Datagram struct {
 	Payload  []byte
 }
 
-// interceptDatagrams puts Swarm.FilterDatagram in front of the handlers of router.
+// interceptDatagrams puts the shard's count of datagrams and Swarm.FilterDatagram in front of the handlers of router.
 func (n *node) interceptDatagrams(router *route.Router) {
-	swarm := n.machine.shard.swarm
+	owner, swarm := n.machine.shard, n.machine.shard.swarm
 	for protocol := range mesh.ProtocolCount {
 		handler := router.GetHandler(protocol)
 		n.handlers[protocol] = handler
 		if handler != nil {
 			router.Handle(protocol, func(origin mesh.Peer, payload []byte) {
+				if owner.datagrams != nil {
+					owner.datagrams.AddDatagram(origin.ID, n.id, protocol, payload)
+				}
 				if swarm.FilterDatagram == nil || swarm.FilterDatagram(n.id, Datagram{origin, protocol, payload}) {
 					handler(origin, payload)
 				}

@@ -81,6 +81,7 @@ func (s scenarioRun) runScenario(ctx context.Context, reportProgress func()) (*r
 	s.StartLoad()
 	s.ScheduleEvents()
 	var samples []report.Sample
+	stopCounting := s.startCountingTraffic()
 	for duration := s.Scenario.DurationS.Duration(); s.Now() < duration; reportProgress() {
 		s.Run(min(time.Second, duration-s.Now()))
 		samples = s.appendSamples(samples)
@@ -88,6 +89,7 @@ func (s scenarioRun) runScenario(ctx context.Context, reportProgress func()) (*r
 			return nil, ctx.Err()
 		}
 	}
+	datagrams, loadCounters := stopCounting()
 	if slices.ContainsFunc(s.Scenario.Events, func(event scenario.Event) bool { return event.Kind == scenario.EventPartition }) {
 		s.Apply(scenario.Event{Kind: scenario.EventHeal})
 	}
@@ -105,9 +107,28 @@ func (s scenarioRun) runScenario(ctx context.Context, reportProgress func()) (*r
 		host.Warnings = append(host.Warnings, warning)
 	}
 	return report.Build(report.Input{
-		Index: s.Index, Model: s.Model, LoadStart: s.loadStart, Samples: s.appendFinalSamples(samples),
+		Index: s.Index, Model: s.Model, LoadStart: s.loadStart, Samples: s.appendFinalSamples(samples), Datagrams: datagrams, LoadCounters: loadCounters,
 		Hosts: []report.HostRecord{host}, Checker: checker.Config{LeasesDisabled: s.tuning.Job.DisableLeases, Paced: s.Scenario, HasRandomOutputs: s.scans.hasRandomOutputs},
 	}), nil
+}
+
+// startCountingTraffic returns a function that returns the datagrams and the growth of the counters until its call.
+func (s scenarioRun) startCountingTraffic() (stopCounting func() (report.DatagramCounts, mesh.Counters)) {
+	initialCounters := s.GetCounters()
+	for _, current := range s.shards {
+		current.datagrams = report.DatagramCounts{}
+	}
+	return func() (report.DatagramCounts, mesh.Counters) {
+		datagrams, counters := report.DatagramCounts{}, s.GetCounters()
+		for _, current := range s.shards {
+			datagrams.Merge(current.datagrams)
+			current.datagrams = nil
+		}
+		for name, count := range initialCounters {
+			counters[name] -= count
+		}
+		return datagrams, counters
+	}
 }
 
 func (s scenarioRun) newSample(id mesh.NodeID) report.Sample {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/history"
+	"github.com/vuhara/swarmnet/internal/testbed/evidence/report"
 	"github.com/vuhara/swarmnet/internal/testbed/model/channel"
 	"github.com/vuhara/swarmnet/internal/testbed/model/workload"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/virtual"
@@ -24,7 +25,9 @@ type shard struct {
 	plan     *workload.Plan
 	inputs   workload.Inputs
 	counters mesh.Counters
-	machines []*machine
+	// datagrams is nil except during a scenario's load.
+	datagrams report.DatagramCounts
+	machines  []*machine
 	// Ticks alternate between the two elements of these arrays, so that one is filled while the other is read.
 	mail     [2]mail
 	evidence [2]evidenceBatch

@@ -72,7 +72,8 @@ func (b *builder) summarizeAir(report *Report) {
 	}
 	slices.SortFunc(channels, func(a, b wifi.Statistics) int { return cmp.Compare(a.Channel, b.Channel) })
 	for _, statistics := range channels {
-		for kind, usage := range statistics.Kinds {
+		traffic := statistics.GetTraffic()
+		for kind, usage := range traffic[:radio.KindCount] {
 			if radio.Kind(kind) != radio.KindBulk && radio.Kind(kind) != radio.KindBackground {
 				frameCount += usage.Frames
 			}
@@ -90,24 +91,19 @@ func (b *builder) summarizeAir(report *Report) {
 	if len(channels) == 0 {
 		air.FramesPerMessage, air.MaxBusyFraction = getFraction(0, 0), getFraction(0, 0)
 	}
-	report.Air = air
+	report.Air, report.Traffic = air, b.summarizeTraffic(channels)
 }
 
 func (b *builder) summarizeChannel(statistics *wifi.Statistics) AirChannel {
 	summary := AirChannel{
 		Channel: statistics.Channel, CollisionFraction: Figure(statistics.Collisions) / Figure(statistics.Unicasts), Collisions: statistics.Collisions,
-		Retries: statistics.Retries, RetryDrops: statistics.RetryDrops, QueueDrops: statistics.QueueDrops, PeerTableDrops: statistics.PeerTableDrops,
+		PeerTableDrops: statistics.PeerTableDrops,
 	}
-	addUsage := func(kind string, usage wifi.Usage) {
+	for kind, usage := range statistics.GetTraffic() {
 		airtime := Figure(usage.Airtime.Seconds() / float64(b.scenario.DurationS))
-		summary.Airtime, summary.Kinds = summary.Airtime+airtime, append(summary.Kinds, AirUsage{kind, airtime, usage.Frames, usage.Packets})
+		summary.Airtime, summary.Kinds = summary.Airtime+airtime, append(summary.Kinds, AirUsage{wifi.GetKindName(kind), airtime, usage.Frames, usage.Packets})
+		summary.Retries, summary.RetryDrops, summary.QueueDrops = summary.Retries+usage.Retries, summary.RetryDrops+usage.RetryDrops, summary.QueueDrops+usage.QueueDrops
 	}
-	for kind, usage := range statistics.Kinds {
-		addUsage(radio.Kind(kind).String(), usage)
-	}
-	addUsage("wifi_rts", statistics.RTS)
-	addUsage("wifi_cts", statistics.CTS)
-	addUsage("wifi_acknowledgement", statistics.Acknowledgements)
 	var busy mean
 	for _, drone := range slices.Sorted(maps.Keys(statistics.Surveys)) {
 		if survey := statistics.Surveys[drone]; survey.SampledAt > 0 {

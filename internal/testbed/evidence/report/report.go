@@ -24,6 +24,9 @@ type Input struct {
 	LoadStart time.Duration
 	Samples   []Sample
 	Hosts     []HostRecord
+	// Datagrams and LoadCounters cover the load, without warm-up and drain. Only the simulator has them.
+	Datagrams    DatagramCounts
+	LoadCounters mesh.Counters
 	// Checker selects the rules. Build sets DroneCount, Jobs and IsStable.
 	Checker checker.Config
 }
@@ -43,6 +46,7 @@ type Report struct {
 	Findings            Findings       `json:"findings"`
 	Links               Links          `json:"links"`
 	Air                 Air            `json:"air"`
+	Traffic             Traffic        `json:"traffic"`
 	Host                Host           `json:"host"`
 	Resources           Resources      `json:"resources"`
 	Faults              map[string]int `json:"faults"`   // occurrences by kind
@@ -58,6 +62,8 @@ type Run struct {
 	Handhelds int              `json:"handhelds"`
 	WidthM    Figure           `json:"width_m"`
 	HeightM   Figure           `json:"height_m"`
+	// LoadStartS is the time from the launch to the load, which is mostly the warm-up.
+	LoadStartS Figure `json:"load_start_s"`
 }
 
 // builder holds what the sections of a report share.
@@ -86,7 +92,7 @@ func Build(input Input) *Report {
 	config.IsStable = func(record *history.Job) bool { return b.isStable[record] }
 	report := &Report{
 		Violations: checker.Check(input.Index, config), Warnings: []string{}, Faults: map[string]int{},
-		Run:  Run{b.scenario.Seed, b.scenario.DurationS, config.DroneCount, b.scenario.GetHandheldCount(), Figure(b.scenario.Area.WidthM), Figure(b.scenario.Area.HeightM)},
+		Run:  Run{b.scenario.Seed, b.scenario.DurationS, config.DroneCount, b.scenario.GetHandheldCount(), Figure(b.scenario.Area.WidthM), Figure(b.scenario.Area.HeightM), Figure(input.LoadStart.Seconds())},
 		Jobs: b.summarizeJobs(), Phases: b.summarizePhases(), Messages: b.summarizeMessages(), Links: b.summarizeLinks(),
 		Maydays: b.summarizeMaydays(), Findings: b.summarizeFindings(), Resources: b.summarizeResources(), Charts: b.buildCharts(),
 	}

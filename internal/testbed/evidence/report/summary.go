@@ -35,7 +35,7 @@ func (r *Report) getSections() (sections []section) {
 		sections = append(sections, section{name, fmt.Sprintf(format, arguments...)})
 	}
 	jobs, messages, links, host := r.Jobs, r.Messages, r.Links, r.Host
-	add("run", "%d drones, %d handhelds, %v s, seed %d%s", r.Run.Drones, r.Run.Handhelds, r.Run.DurationS, r.Run.Seed, formatCounts(r.Faults))
+	add("run", "%d drones, %d handhelds, %v s, seed %d%s; the load began at %.1f s", r.Run.Drones, r.Run.Handhelds, r.Run.DurationS, r.Run.Seed, formatCounts(r.Faults), float64(r.Run.LoadStartS))
 	add("jobs", "%s; %s on time on stable links", jobs.formatFigures(), jobs.StableOnTimeFraction.FormatPercent())
 	add("outcomes", "%d succeeded, %d refused%s within %v ms, %d failed%s, %d missing", jobs.Succeeded,
 		jobs.Refused, formatCounts(jobs.RefusedByReason), jobs.MaxRefusalMS, jobs.Failed, formatCounts(jobs.FailedByReason), jobs.Missing)
@@ -96,7 +96,7 @@ func (r *Report) getSections() (sections []section) {
 	return sections
 }
 
-// WriteSummary writes the main figures, the warnings and the verdict as text.
+// WriteSummary writes the main figures, the warnings and the verdict as text. With the Wi-Fi model, the tables of traffic precede them.
 func (r *Report) WriteSummary(output io.Writer) error {
 	sections := r.getSections()
 	for _, warning := range r.Warnings[:min(len(r.Warnings), maxPrintedViolations)] {
@@ -114,6 +114,9 @@ func (r *Report) WriteSummary(output io.Writer) error {
 		verdict = fmt.Sprintf("FAIL: %d violations%s", r.ViolationCount, formatCounts(r.ViolationsByPromise))
 	}
 	var text strings.Builder
+	if len(r.Traffic.Frames) > 0 {
+		text.WriteString(r.Traffic.formatTables())
+	}
 	for _, line := range append(sections, section{"result", verdict}) {
 		fmt.Fprintf(&text, "%-9s %s\n", line.Name, line.Text)
 	}

@@ -79,7 +79,7 @@ func (s *station) startExchange(category radio.Category) {
 	}
 	data := e.getDataFrame()
 	if data.frameType == frameData && s.RTSThresholdBytes > 0 && e.byteCount > int(s.RTSThresholdBytes) {
-		s.statistics.RTS.addFrame(rtsTime)
+		s.getUsage(kindRTS).addFrame(rtsTime)
 		s.startSignal(frame{frameRTS, data.receiver, data.widthMHz, minPreambleSINR, rtsTime, 2*shortInterframeSpace + ctsTime + data.duration + data.reservation})
 		return
 	}
@@ -174,9 +174,9 @@ func (s *station) sendResponse() {
 		s.events.Cancel(&initiator.exchangeTimer)
 	}
 	if s.response.frameType == frameCTS {
-		s.statistics.CTS.addFrame(s.response.duration)
+		s.getUsage(kindCTS).addFrame(s.response.duration)
 	} else {
-		s.statistics.Acknowledgements.addFrame(s.response.duration)
+		s.getUsage(kindAcknowledgement).addFrame(s.response.duration)
 	}
 	s.startSignal(s.response.frame)
 }
@@ -204,7 +204,7 @@ func (s *station) finishExchange(acknowledged uint64) {
 		p.attemptCount++
 		p.isFinished = acknowledged&(1<<position) != 0 || p.attemptCount == maxAttemptCount
 		if p.isFinished && acknowledged&(1<<position) == 0 {
-			s.statistics.RetryDrops++
+			s.getUsage(p.Marking.Kind).RetryDrops++
 		}
 	}
 	// The window follows the failures of the queue, whichever packets they hit.

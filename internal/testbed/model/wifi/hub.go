@@ -1,6 +1,7 @@
 package wifi
 
 import (
+	"slices"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
@@ -12,6 +13,9 @@ import (
 
 // maxUnreadBytes bounds the packets of a node that has stopped polling, as a socket's buffer does.
 const maxUnreadBytes = 4 << 20
+
+// voiceKinds may use radio.CategoryVoice.
+var voiceKinds = []radio.Kind{radio.KindUrgent, radio.KindControl, radio.KindBeacon, radio.KindHandshake, radio.KindAcknowledgement}
 
 // Hub holds the radios of the nodes of one process or shard. It is not safe for concurrent use.
 type Hub struct {
@@ -152,7 +156,7 @@ func (p *Port) Send(destination radio.Address, data []byte, marking radio.Markin
 		p.statistics.LinkDownDrops++
 		return
 	}
-	if kind := marking.Kind; marking.Category == radio.CategoryVoice && (kind == radio.KindMessage || kind == radio.KindBulk || kind == radio.KindBackground) {
+	if marking.Category == radio.CategoryVoice && !slices.Contains(voiceKinds, marking.Kind) {
 		marking.Category = radio.CategoryVideo
 	}
 	marking.ControlBytes = min(max(marking.ControlBytes, 0), len(data))

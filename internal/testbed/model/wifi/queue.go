@@ -120,7 +120,7 @@ func (s *station) hasDroneToFollow() bool {
 func (s *station) enqueuePacket(p *packet) {
 	destination := &s.broadcasts
 	if s.packetCount == maxQueuedPackets || s.channel.HasRadarDetection && s.id.IsHandheld() && !s.hasDroneToFollow() {
-		s.statistics.QueueDrops++
+		s.getUsage(p.Marking.Kind).QueueDrops++
 		destination = nil
 	} else if p.Peer != 0 {
 		destination = s.usePeer(p.Peer)

@@ -76,7 +76,7 @@ func TestVoicePacketsAreNotAggregated(t *testing.T) {
 	f.send(d(0), meshAddress(d(1)), packetCount, 1400, radio.Marking{Category: radio.CategoryVoice, Kind: radio.KindControl})
 	f.advanceTime(time.Second)
 	require.Len(t, f.receive(d(1)), packetCount)
-	usage := f.getMedium(149).GetStatistics().Kinds[radio.KindControl]
+	usage := f.getMedium(149).GetStatistics().Drones[radio.KindControl]
 	require.Equal(t, usage.Packets, usage.Frames)
 }
 

@@ -122,10 +122,15 @@ func TestBroadcastsGoAloneAtTheSlowestRate(t *testing.T) {
 	f.advanceTime(time.Second)
 	require.Len(t, f.receive(d(1)), 10)
 	statistics := f.getMedium(149).GetStatistics()
-	require.Equal(t, Usage{10, 10, 10 * (40 + 1604) * time.Microsecond}, statistics.Kinds[radio.KindBeacon])
-	require.Zero(t, statistics.Acknowledgements)
-	require.Equal(t, statistics.Kinds[radio.KindBeacon].Airtime, statistics.Surveys[d(1)].BusyTime)
-	require.Equal(t, statistics.Kinds[radio.KindBeacon].Airtime, statistics.Surveys[d(0)].TransmitTime)
+	usage := statistics.Drones[radio.KindBeacon]
+	require.Equal(t, []uint64{10, 10, 10 * 1200, 10}, []uint64{usage.Frames, usage.Packets, usage.Bytes, usage.FinishedPackets})
+	require.Equal(t, 10*(40+1604)*time.Microsecond, usage.Airtime)
+	require.Greater(t, usage.MaxQueueTime, usage.Airtime, "the last packet waits for all frames")
+	require.InEpsilon(t, usage.MaxQueueTime*55/10, usage.QueueTime, 0.05)
+	require.Zero(t, statistics.Handhelds)
+	require.Zero(t, statistics.Drones[kindAcknowledgement])
+	require.Equal(t, statistics.Drones[radio.KindBeacon].Airtime, statistics.Surveys[d(1)].BusyTime)
+	require.Equal(t, statistics.Drones[radio.KindBeacon].Airtime, statistics.Surveys[d(0)].TransmitTime)
 
 	f.getPort(d(1)).SurveyChannel(radio.BroadcastMesh)
 	f.advanceTime(time.Millisecond)
@@ -144,9 +149,9 @@ func TestLossyLinkDeliversInOrderWithoutDuplicates(t *testing.T) {
 	}
 	require.IsIncreasing(t, indexes)
 	statistics := f.getMedium(36).GetStatistics()
-	require.EqualValues(t, 50, statistics.QueueDrops)
+	require.EqualValues(t, 50, statistics.GetTraffic()[radio.KindMessage].QueueDrops)
 	require.InDelta(t, maxQueuedPackets, len(indexes), 10)
-	require.Greater(t, statistics.Retries, uint64(500))
+	require.Greater(t, statistics.GetTraffic()[radio.KindMessage].Retries, uint64(500))
 }
 
 func TestUnicastBeyondTheCoverageClassUsesAllItsAttempts(t *testing.T) {
@@ -155,7 +160,7 @@ func TestUnicastBeyondTheCoverageClassUsesAllItsAttempts(t *testing.T) {
 		settings.CoverageClass = class
 		f.configure(settings, d(0), d(1))
 		require.Equal(t, 1, f.countDelivered(d(0), d(1), meshAddress(d(1)), 1))
-		require.Equal(t, expectedFrames, f.getMedium(149).GetStatistics().Kinds[radio.KindMessage].Frames)
+		require.Equal(t, expectedFrames, f.getMedium(149).GetStatistics().Drones[radio.KindMessage].Frames)
 	}
 }
 
