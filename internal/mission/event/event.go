@@ -110,6 +110,19 @@ type Record struct {
 	// IsAddressed is set if its own message has brought it. This handheld may read it even if its roster does not show that yet.
 	IsAddressed bool
 	Origin      string // names the gateway's client that caused an own event
+	// ImportedScopes and ImportedBody are those that this handheld has attested, if Event is another signer's version of
+	// the same message. Each witness knew only a part of the addressees and the texts, so no version may replace what another has stored.
+	ImportedScopes []Scope
+	ImportedBody   []byte // nil if it equals Body
+}
+
+// GetShownBody returns the body that the fold reads. That of a root is the one that this handheld has stored itself.
+// Assignees and posts must agree on an action and a position, so for those it only stands in for a missing Body.
+func (r *Record) GetShownBody() []byte {
+	if r.ImportedBody == nil || r.Body != nil && (r.Has(Status) || r.Kind == KindPosition) {
+		return r.Body
+	}
+	return r.ImportedBody
 }
 
 // Has reports whether the event has one of traits.

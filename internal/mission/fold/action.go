@@ -135,7 +135,7 @@ func (f *folder) applyBriefing(record *Incident, deciding *event.Record, locatin
 		TrackedAt: record.TrackedAt, EndState: record.GetEndState(), MessageID: deciding.ID.String(), MessageIDs: record.MessageIDs,
 	}
 	movingID := cmp.Or(record.PositionID, locatingID)
-	if !f.isNamedBy(movingID, deciding) && (deciding.Body == nil || HasMoved(record.AssignedPosition, record.GetDestination())) {
+	if !f.isNamedBy(movingID, deciding) && (deciding.GetShownBody() == nil || HasMoved(record.AssignedPosition, record.GetDestination())) {
 		record.Briefing.MessageID = movingID.String()
 	}
 	record.IsGranted, record.TeamChangeCount = true, deciding.TeamChangeCount
@@ -157,7 +157,7 @@ func (f *folder) applyBriefing(record *Incident, deciding *event.Record, locatin
 func (f *folder) foldReferences(sorted []*event.Record) (references []*Incident) {
 	isFolded := map[message.ID]bool{}
 	for _, assignment := range slices.Backward(sorted) {
-		if assignment.Kind != event.KindAction || assignment.Assignee == "" || assignment.Body == nil || len(assignment.Names) == 0 {
+		if assignment.Kind != event.KindAction || assignment.Assignee == "" || assignment.GetShownBody() == nil || len(assignment.Names) == 0 {
 			continue
 		}
 		if slices.ContainsFunc(assignment.Names, func(id message.ID) bool { return isFolded[id] || f.byID[id] != nil }) {

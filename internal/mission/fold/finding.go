@@ -44,7 +44,7 @@ type anchor struct {
 // attachments instead. For an urgent photo it returns that.
 func ListPictures(root *event.Record) (pictures [][]byte) {
 	if isPhoto(root) {
-		return [][]byte{root.Body}
+		return [][]byte{root.GetShownBody()}
 	}
 	for _, detected := range listDetections(decodeBody[client.SurvivorReport](root)) {
 		pictures = append(pictures, detected.Crop)

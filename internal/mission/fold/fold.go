@@ -110,8 +110,8 @@ func (f *folder) getOriginalID(id message.ID) message.ID {
 
 // decodeBody returns as much of the body as is valid, and the zero value for a record without one.
 func decodeBody[T any](record *event.Record) (body T) {
-	if record.Body != nil {
-		_ = json.Unmarshal(record.Body, &body) // an incident is worth showing without an invalid field
+	if encoded := record.GetShownBody(); encoded != nil {
+		_ = json.Unmarshal(encoded, &body) // an incident is worth showing without an invalid field
 	}
 	return body
 }
@@ -148,7 +148,7 @@ func getAudienceKey(root *event.Record) string {
 
 // listReaderScopes returns the scopes of root, and then everybody who was ever assigned to it.
 func (f *folder) listReaderScopes(root *event.Record) []event.Scope {
-	scopes := slices.Clip(root.Scopes)
+	scopes := slices.Concat(root.Scopes, root.ImportedScopes)
 	for _, decision := range f.decisions[root.ID] {
 		if decision.AssigneeAddress != "" {
 			scopes = append(scopes, event.ParseScope(decision.AssigneeAddress))
@@ -165,7 +165,7 @@ func (f *folder) listReaders(root *event.Record) []string {
 		case !event.Intersects(f.Membership.Past, scope):
 		case scope.Kind != event.ScopePerson:
 			return nil
-		case f.ResolvePhone != nil && index < len(root.Scopes) && scope != event.NewPersonScope(root.GetAuthor(), root.Phone):
+		case f.ResolvePhone != nil && index < len(root.Scopes)+len(root.ImportedScopes) && scope != event.NewPersonScope(root.GetAuthor(), root.Phone):
 			readers = getUnion(readers, []string{f.ResolvePhone(root, scope.Name)})
 		default:
 			readers = getUnion(readers, []string{scope.Name})
@@ -211,7 +211,7 @@ func isPhoto(root *event.Record) bool {
 
 func (f *folder) foldMessage(root *event.Record) *Incident {
 	record := f.newIncident(KindMessage, root)
-	record.Text, record.Channel, record.MessageIDs = string(root.Body), root.Channel, []string{record.ID}
+	record.Text, record.Channel, record.MessageIDs = string(root.GetShownBody()), root.Channel, []string{record.ID}
 	record.LocatedClock = root.Clock
 	if isPhoto(root) {
 		record.Text, record.HasThumbnail = UrgentPhotoText, true

@@ -20,6 +20,7 @@ type MaydayMessage struct {
 	ID             string           `json:"id"`
 	After          []string         `json:"after,omitempty"` // the latest open mayday of each run of the sender that it follows
 	Text           string           `json:"text,omitempty"`
+	LatestText     string           `json:"latest_text,omitempty"` // see ImportedMayday
 	Position       *client.Position `json:"position,omitempty"`
 	PositionSource string           `json:"position_source,omitempty"`
 	SenderStart    *client.Position `json:"sender_start,omitempty"`
@@ -28,6 +29,13 @@ type MaydayMessage struct {
 	SentAt         time.Time        `json:"sent_at"`
 	ReceivedAt     time.Time        `json:"received_at"`
 	RepeatedAt     time.Time        `json:"repeated_at,omitzero"` // the sending time of the repeat that brought it
+}
+
+// ImportedMayday is the body of a mayday event that stands for a message of an earlier release.
+type ImportedMayday struct {
+	client.Mayday
+	// LatestText is the incident's, if the store did not say which of its maydays had that text.
+	LatestText string `json:"latest_text,omitempty"`
 }
 
 // precedes reports whether the mayday earlier is known to have been sent before later. Neither precedes the other
@@ -130,13 +138,16 @@ func (f *folder) areMaydaysHandled(maydays []*event.Record) bool {
 }
 
 func newMaydayMessage(root *event.Record) MaydayMessage {
-	body := decodeBody[client.Mayday](root)
+	body := decodeBody[ImportedMayday](root)
 	mayday := MaydayMessage{
 		ID: root.ID.String(), After: event.FormatIDs(root.Names), Text: body.Text, Position: getValidPosition(body.Position), SenderStart: getValidPosition(body.SenderStart),
 		IsAllHands: slices.Contains(root.Scopes, event.All), Origin: root.Origin, SentAt: GetValidTime(root.SentAt), ReceivedAt: root.ReceivedAt, RepeatedAt: root.RepeatedAt,
 	}
 	if body.PositionSource == client.PositionSourcePairedHandheld || body.PositionSource == PositionSourceLastKnown {
 		mayday.PositionSource = body.PositionSource
+	}
+	if root.Witness != 0 || root.ImportedBody != nil {
+		mayday.LatestText = body.LatestText
 	}
 	return mayday
 }
@@ -215,7 +226,7 @@ func (i *Incident) removeMiddleMayday() {
 func (i *Incident) summarizeTexts() {
 	i.Text, i.LatestText = TruncateMiddle(joinTextsWithLatest(i.Maydays), maxMaydayTextBytes), ""
 	for _, mayday := range i.Maydays {
-		i.LatestText = cmp.Or(mayday.Text, i.LatestText)
+		i.LatestText = cmp.Or(mayday.LatestText, mayday.Text, i.LatestText)
 	}
 }
 
@@ -228,7 +239,7 @@ func (i *Incident) RestrictToReader(isReader func(readers []string) bool) *Incid
 	view.Maydays = slices.Clone(i.Maydays)
 	for index, mayday := range view.Maydays {
 		if readers, isRestricted := i.MaydayReaders[mayday.ID]; isRestricted && !isReader(readers) {
-			view.Maydays[index].Text = ""
+			view.Maydays[index].Text, view.Maydays[index].LatestText = "", ""
 		}
 	}
 	view.summarizeTexts()

@@ -3,6 +3,7 @@ package incident
 import (
 	"cmp"
 	"encoding/json"
+	"slices"
 	"strings"
 	"time"
 
@@ -110,6 +111,19 @@ func (m *importer) restoreMaydays(record *legacyIncident) {
 	last := &record.Maydays[len(record.Maydays)-1]
 	last.Position, last.PositionSource, last.SenderStart = record.Position, record.PositionSource, record.SenderStart
 	last.ReceivedAt, last.RepeatedAt = cmp.Or(record.PositionAt, record.ReceivedAt), record.RepeatedAt
+}
+
+// keepLatestText gives the stored latest text to the last private mayday, unless a mayday after that one has a text.
+// That text may have been private, so no mayday for all hands can take it.
+func (i *legacyIncident) keepLatestText() {
+	for index, mayday := range slices.Backward(i.Maydays) {
+		if !mayday.IsAllHands && mayday.Text != i.LatestText {
+			i.Maydays[index].LatestText = i.LatestText
+		}
+		if !mayday.IsAllHands || mayday.Text != "" {
+			return
+		}
+	}
 }
 
 // restoreMarkerVersion derives a version from the times of record, above that of each edit with a fast clock that had

@@ -308,6 +308,7 @@ func hashID(author mesh.NodeID, name string, sequence uint64) message.ID {
 func (m *importer) importMaydays(record *legacyIncident, replaced []*legacyIncident) {
 	var latest *event.Record
 	var ids []message.ID
+	record.keepLatestText()
 	for _, part := range append(replaced, record) {
 		for index, mayday := range part.Maydays {
 			id, err := message.ParseID(mayday.ID)
@@ -324,7 +325,8 @@ func (m *importer) importMaydays(record *legacyIncident, replaced []*legacyIncid
 			if latest != nil {
 				e.Clock = max(latest.Clock+1, uint64(max(0, mayday.SentAt.UnixMilli())))
 			}
-			latest = m.addEvent(part, part.Sender, e, encodeBody(client.Mayday{Text: mayday.Text, Position: mayday.Position, PositionSource: mayday.PositionSource, SenderStart: mayday.SenderStart}))
+			body := client.Mayday{Text: mayday.Text, Position: mayday.Position, PositionSource: mayday.PositionSource, SenderStart: mayday.SenderStart}
+			latest = m.addEvent(part, part.Sender, e, encodeBody(fold.ImportedMayday{Mayday: body, LatestText: mayday.LatestText}))
 			latest.ReceivedAt, latest.RepeatedAt, latest.Origin, ids = mayday.ReceivedAt, mayday.RepeatedAt, mayday.Origin, append(ids, id)
 		}
 	}

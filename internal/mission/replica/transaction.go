@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"hash/fnv"
@@ -41,6 +42,7 @@ func getOwnKey(id message.ID) string { return string(event.AppendID(wire.Buffer(
 func (s *storedEvent) encode() []byte {
 	buffer := event.AppendRecord(make(wire.Buffer, 0, len(s.Signed)+len(s.Body)+80), s.Record, true).
 		Int(s.ReceivedAt.UnixMilli()).Int(s.RepeatedAt.UnixMilli()).Uint(s.Cursor).Text(s.Origin).Bool(s.IsAddressed).Size(s.teamChangeCount)
+	buffer = event.AppendScopes(buffer, s.ImportedScopes).Text(string(s.ImportedBody))
 	for _, id := range s.setIDs {
 		buffer = append(buffer, id[:]...)
 	}
@@ -52,10 +54,25 @@ func decodeStored(value []byte) (_ *storedEvent, isValid bool) {
 	s := &storedEvent{Record: event.ReadRecord(reader)}
 	s.ReceivedAt, s.RepeatedAt = time.UnixMilli(reader.Int()).UTC(), time.UnixMilli(reader.Int()).UTC()
 	s.Cursor, s.Origin, s.IsAddressed, s.teamChangeCount = reader.Uint(), reader.Text(), reader.Bool(), reader.Size()
+	s.ImportedScopes = event.ReadScopes(reader)
+	if body := reader.Text(); body != "" {
+		s.ImportedBody = []byte(body)
+	}
 	for reader.More() {
 		s.setIDs = append(s.setIDs, readSetID(reader))
 	}
 	return s, reader.Err() == nil
+}
+
+// keepImported stores what own, this handheld's attestation of the same message, says. See event.Record.ImportedScopes.
+func (s *storedEvent) keepImported(own *event.Record) {
+	s.ImportedScopes, s.IsAddressed, s.Origin = own.Scopes, true, cmp.Or(s.Origin, own.Origin)
+	if len(own.Body) > 0 && !bytes.Equal(own.Body, s.Body) {
+		s.ImportedBody = own.Body
+	}
+	if own.Cursor != 0 && own.Cursor < s.Cursor { // a repair has preceded the import
+		s.Cursor, s.ReceivedAt, s.RepeatedAt = own.Cursor, own.ReceivedAt, own.RepeatedAt
+	}
 }
 
 // link names an event in the list of a topic or of a root.
@@ -204,8 +221,13 @@ func (t *transaction) addEvent(step *input) {
 			added.Cursor = t.lastCursor + 1
 		}
 		stored, t.lastCursor = &storedEvent{Record: &added}, max(t.lastCursor, added.Cursor)
-	case !r.isTrusted(&stored.Event) && r.isTrusted(&added.Event):
-		stored.Event, stored.Signed, stored.Body = added.Event, added.Signed, added.Body
+	case !r.isTrusted(&stored.Event) && r.isTrusted(&added.Event): // only a trusted version can be passed on
+		previous := *stored.Record
+		if stored.Event, stored.Signed, stored.Body = added.Event, added.Signed, added.Body; previous.Witness == r.self {
+			stored.keepImported(&previous)
+		}
+	case added.Witness == r.self && stored.Witness != r.self && stored.ImportedScopes == nil:
+		stored.keepImported(&added)
 	case stored.Body == nil && added.Body != nil && stored.MatchesBody(added.Body):
 		t.lastCursor++
 		stored.Body, stored.Cursor = added.Body, t.lastCursor

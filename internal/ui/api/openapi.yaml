@@ -1176,7 +1176,7 @@ components:
         handheld: {type: string, description: The callsign of a sending phone's handheld.}
         readers: {type: array, items: {type: string}, description: "The phones of this handheld that may see it, with an empty text for the owner. Absent for all."}
         private: {type: boolean, description: It was not addressed to the command posts as a group.}
-        maydays: {type: array, items: {type: object}, description: "The maydays in the order of sending: id, text, position, position_source, sender_start, after, all_hands, origin, sent_at, received_at and repeated_at."}
+        maydays: {type: array, items: {type: object}, description: "The maydays in the order of sending: id, text, latest_text (only after an upgrade), position, position_source, sender_start, after, all_hands, origin, sent_at, received_at and repeated_at."}
         channel: {type: string, description: That of an urgent message.}
         origin: {type: string, description: Identifies the TAK device of this handheld that last changed a marker.}
         address: {type: string, description: The sender's address.}

@@ -84,9 +84,6 @@ func TestRecordsOfTheThirdFormatOpenWhole(t *testing.T) {
 					require.NoError(m.t, err, key)
 					encoded, err := json.Marshal(record)
 					require.NoError(m.t, errors.Join(err, json.Unmarshal(encoded, &actual)))
-					if record.IsAllHands { // nothing says which text went to all hands, so all stay in the first, private mayday
-						delete(expected.(map[string]any), "latest_text")
-					}
 					requireSuperset(m.t, expected, actual, key)
 				}
 			}
@@ -99,6 +96,8 @@ func TestRecordsOfTheThirdFormatOpenWhole(t *testing.T) {
 		m.deliverAll()
 		require.ElementsMatch(m.t, summarizeIncidents(p.listIncidents("status=open")), summarizeIncidents(post.listIncidents("status=open")))
 		require.False(m.t, canReadText(post, "Ana", "for Ana"))
+		require.Equal(m.t, "water rises", post.listIncidents("status=open&kind=mayday")[0].LatestText)
+		require.False(m.t, canReadText(m.nodes[2], "", "water rises"), "no stored field says that this text went to all hands")
 
 		p.receiveMessage(1, client.ContentTypeMayday, client.Mayday{Text: "hurry"})
 		p.receiveMessage(2, client.ContentTypeSurvivor, newFinding("early", "", 500, 0.9))
@@ -361,4 +360,59 @@ func TestClosureEndsAReplacedMaydayOfTheFirstFormat(t *testing.T) {
 		m.deliverAll()
 		require.Empty(m.t, m.nodes[3].listIncidents("status=open"))
 	})
+}
+
+// The post's attestation of the sighting names only the author and the posts, and it reaches h3 because h3 is the assignee.
+func TestRepairAfterTheUpgradeKeepsTheReadersOfAnAssignedFinding(t *testing.T) {
+	for _, isRepairFirst := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			m := newMission(t)
+			assignee := m.nodes[3]
+			id := m.send(m.nodes[1], "", newFinding("flood", "", 0, 0.9), client.AddressCommandPost, client.AddressTeamPrefix+assignee.GetContact().Team)
+			m.deliverAll()
+			m.respond(m.nodes[0], id, client.ResponseAssigned, "h3")
+			m.deliverAll()
+			expected := summarizeIncidents(listAllIncidents(assignee, "Ana"))
+			require.Len(t, expected, 1)
+			m.upgradeAndRepair(assignee, isRepairFirst)
+			require.Equal(t, expected, summarizeIncidents(listAllIncidents(assignee, "Ana")), "isRepairFirst=%t", isRepairFirst)
+		})
+	}
+}
+
+// The posts cannot tell which of the two texts went to all hands, so they attest the all-hands mayday without one.
+func TestRepairAfterTheUpgradeKeepsTheTextOfAnAllHandsMayday(t *testing.T) {
+	for _, isRepairFirst := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			m := newMission(t)
+			m.send(m.nodes[1], "", client.Mayday{Text: "confidential"}, client.AddressCommandPost)
+			m.send(m.nodes[1], "", client.Mayday{Text: "trapped"}, allHands)
+			m.deliverAll()
+			m.revoke(1)
+			for _, p := range m.listNodes() {
+				p.deleteInbox()
+			}
+			m.upgradeAndRepair(m.nodes[3], isRepairFirst)
+			require.Equal(t, []string{"mayday h1 active new trapped"}, summarizeIncidents(m.nodes[3].listIncidents("")), "isRepairFirst=%t", isRepairFirst)
+			require.Equal(t, "trapped", m.nodes[0].listIncidents("")[0].LatestText)
+		})
+	}
+}
+
+// upgradeAndRepair upgrades every handheld from format 3, lets them repair their logs, and restarts reader.
+// With isRepairFirst, a read error delays the import of reader until after the repair.
+func (m *mission) upgradeAndRepair(reader *commandPost, isRepairFirst bool) {
+	for _, p := range m.listNodes() {
+		m.downgradeToThirdFormat(p)
+	}
+	if isRepairFirst {
+		reader.applyChange(func() { reader.readErrPrefix = "incident/" })
+	}
+	for _, p := range m.listNodes() {
+		m.restart(p)
+	}
+	m.deliverAll()
+	reader.applyChange(func() { reader.readErrPrefix = "" })
+	m.deliverAll()
+	m.restart(reader)
 }
