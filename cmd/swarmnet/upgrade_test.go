@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"os"
 	"os/exec"
@@ -40,8 +41,11 @@ func openRecordedMission(t *testing.T, archivePath string) *recordedMission {
 	return m
 }
 
+// getLatitude puts each node 11 m south of the one with the previous index, so that a position identifies its handheld.
+func getLatitude(id string) float64 { return -6.16 - 0.0001*float64(id[1]-'0') }
+
 func (m *recordedMission) startNode(subcommand, id, keys string) {
-	config := fmt.Sprintf("id: %s\ndata_directory: data/%[1]s\nposition: {latitude: -6.16, longitude: 35.75}\n%s", id, keys)
+	config := fmt.Sprintf("id: %s\ndata_directory: data/%[1]s\nposition: {latitude: %f, longitude: 35.75}\n%s", id, getLatitude(id), keys)
 	require.NoError(m, os.WriteFile(m.getPath(id+".yaml"), []byte(config), 0o600))
 	log, err := os.Create(m.getPath(id + ".log"))
 	require.NoError(m, err)
@@ -62,8 +66,10 @@ func (m *recordedMission) waitForMatch(pattern string, read func() ([]byte, erro
 	return group
 }
 
-func fetchBody(url, token string) ([]byte, error) {
-	request, err := http.NewRequest(http.MethodGet, url, nil)
+func fetchBody(url, token string) ([]byte, error) { return sendRequest(http.MethodGet, url, token) }
+
+func sendRequest(method, url, token string) ([]byte, error) {
+	request, err := http.NewRequest(method, url, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -182,20 +188,40 @@ func (m *recordedMission) checkPhone(recipient *client.Handheld) {
 	require.Equal(m, []string{readRecord[client.Message](m, "phone-message.json").ID, "Anna"}, []string{delivery.ID, delivery.From.Callsign})
 }
 
-// incidentLog is the part of the console's incidents that an upgrade must keep.
-type incidentLog struct {
-	Incidents []struct {
-		ID, Kind, State, Status, Callsign, Name, Text, Assignee string
-		Position                                                client.Position
-		PositionSource                                          string `json:"position_source"`
-		Actions                                                 []struct{ Status, Text string }
+// recordedIncident is the part of an incident that an upgrade must keep.
+type recordedIncident struct {
+	ID, Kind, State, Status, Sender, Callsign, Name, Text, Assignee string
+	Position                                                        client.Position
+	PositionSource                                                  string `json:"position_source"`
+	Actions                                                         []struct{ Status, Text string }
+}
+
+type incidentLog struct{ Incidents []recordedIncident }
+
+// findIncident returns the zero value if the log lacks id.
+func (l incidentLog) findIncident(id string) recordedIncident {
+	if index := slices.IndexFunc(l.Incidents, func(incident recordedIncident) bool { return incident.ID == id }); index >= 0 {
+		return l.Incidents[index]
 	}
+	return recordedIncident{}
+}
+
+// isSenderPosition reports whether current, a mayday or an urgent message that was recorded without a position of its
+// own, has its sender's: the one that the command post had recorded in atPost or, while it is open, the present one.
+func isSenderPosition(current, recorded, atPost recordedIncident) bool {
+	hasOwnPosition := recorded.Position != client.Position{} && recorded.PositionSource != "last_known"
+	if recorded.Kind != "mayday" && recorded.Kind != "message" || hasOwnPosition || current.PositionSource != "last_known" {
+		return false
+	}
+	isPresent := math.Hypot(current.Position.Latitude-getLatitude(recorded.Sender), current.Position.Longitude-35.75) < 0.00002
+	return atPost.PositionSource == "last_known" && current.Position == atPost.Position || recorded.State == "active" && recorded.Status != "closed" && isPresent
 }
 
 // waitForIncidents requires that path, read from handheldID with token, lists exactly the incidents in the file recordName.
 func (m *recordedMission) waitForIncidents(recordName, handheldID, token, path string) incidentLog {
 	expected, endpoint := readRecord[incidentLog](m, recordName), readRecord[client.Profile](m, handheldID+".profile").Endpoints[0]
 	require.GreaterOrEqual(m, len(expected.Incidents), 2)
+	postLog := readRecord[incidentLog](m, "incidents.json")
 	require.EventuallyWithT(m, func(c *assert.CollectT) {
 		var actual incidentLog
 		body, err := fetchBody(endpoint.URL+path, cmp.Or(token, endpoint.Token))
@@ -205,12 +231,9 @@ func (m *recordedMission) waitForIncidents(recordName, handheldID, token, path s
 			if expected.Incidents[0].Status == "" { // format 1 listed no status
 				actual.Incidents[index].Status = ""
 			}
-			// An incident that was stored without a position gets its sender's last known one with the next position report.
 			current := &actual.Incidents[index]
-			for _, recorded := range expected.Incidents {
-				if recorded.ID == current.ID && recorded.Position == (client.Position{}) && current.PositionSource == "last_known" {
-					current.Position, current.PositionSource = recorded.Position, recorded.PositionSource
-				}
+			if recorded := expected.findIncident(current.ID); isSenderPosition(*current, recorded, postLog.findIncident(current.ID)) {
+				current.Position, current.PositionSource = recorded.Position, recorded.PositionSource
 			}
 		}
 		require.ElementsMatch(c, expected.Incidents, actual.Incidents, recordName)
@@ -240,6 +263,23 @@ func (m *recordedMission) checkIncidents() {
 			require.Equal(m, "image/jpeg", http.DetectContentType(m.fetchOwnerBody("h3", "/v1/console/thumbnail?incident="+incident.ID)))
 		}
 	}
+}
+
+// waitForRepairs returns once the command post h3 has completed two more comparisons of its mission log for each rescuer.
+// A comparison brings a rescuer the post's attestations of the incidents that it has imported itself.
+func (m *recordedMission) waitForRepairs() {
+	endpoint := readRecord[client.Profile](m, "h3.profile").Endpoints[0]
+	countRepairs := func() int {
+		count, err := strconv.Atoi(m.waitForMatch(`\nswarmnet_mission_repairs_total (\d+)`, func() ([]byte, error) {
+			_, requestErr := sendRequest(http.MethodPost, endpoint.URL+"/v1/console/catch-up", endpoint.Token)
+			metrics, err := fetchBody(endpoint.URL+"/metrics", endpoint.Token)
+			return metrics, cmp.Or(requestErr, err)
+		}))
+		require.NoError(m, err)
+		return count
+	}
+	expectedCount := countRepairs() + 2*3
+	require.Eventually(m, func() bool { return countRepairs() >= expectedCount }, upgradeTimeout, 500*time.Millisecond)
 }
 
 func TestMissionStoredByAnEarlierVersionOpensWhole(t *testing.T) {
@@ -277,6 +317,9 @@ func checkRecordedMission(t *testing.T, format int) {
 		m.checkPhone(h2)
 	}
 	if format > 3 {
+		m.checkRescuerIncidents()
+		m.waitForRepairs()
+		m.checkIncidents()
 		m.checkRescuerIncidents()
 	}
 
