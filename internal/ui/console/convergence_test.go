@@ -63,6 +63,7 @@ type history struct {
 	nextID  int
 	// operationIndexes holds the operation during which each message was sent.
 	operationIndexes map[message.ID]int
+	trace            []string // each line begins with the index of its operation
 
 	mutex    sync.Mutex // guards the remaining fields
 	lossRate float64
@@ -81,6 +82,7 @@ func TestRandomHistoriesConverge(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
 				h := newHistory(t, seed)
+				defer h.logFailure()
 				for index := range operationCount {
 					h.runOperation(index)
 					h.recordSentMessages(index)
@@ -91,6 +93,29 @@ func TestRandomHistoriesConverge(t *testing.T) {
 			})
 		})
 	}
+}
+
+// logFailure lists the operations and the events of a failed history, because its seed may not repeat it.
+func (h *history) logFailure() {
+	if !h.t.Failed() {
+		return
+	}
+	h.recordSentMessages(operationCount)
+	holders := map[message.ID][]string{}
+	for _, p := range h.listNodes() {
+		records, _ := p.ReadEvents(h.t.Context(), slices.Collect(maps.Keys(h.operationIndexes))) // a read error only shortens the log
+		for _, record := range records {
+			holders[record.ID] = append(holders[record.ID], p.self.String())
+		}
+	}
+	for _, sent := range h.listAllSent() {
+		if e := event.ReadRecord(wire.NewReader(sent.Event)); sent.Event != nil {
+			h.trace = append(h.trace, fmt.Sprintf("%03d sent %s %s phone=%q clock=%d to=%v names=%v except=%v position=%s %v holders=%v", h.operationIndexes[sent.ID],
+				e.ID, e.Kind, e.Phone, e.Clock, formatScopes(e.Scopes), e.Names, e.Except, e.PositionID, e.Decision, holders[e.ID]))
+		}
+	}
+	slices.SortStableFunc(h.trace, func(a, b string) int { return cmp.Compare(a[:3], b[:3]) })
+	h.t.Logf("%+v\n%s", h.contacts, strings.Join(h.trace, "\n"))
 }
 
 func newHistory(t *testing.T, seed uint64) *history {
@@ -171,7 +196,9 @@ func (h *history) runOperation(index int) {
 	rescuer, post, anybody := h.pickNode(false), h.pickNode(true), pickItem(h.random, h.listNodes())
 	phone, secret := pickItem(h.random, []string{"", "", "", "Ana"}), fmt.Sprintf("secret-%d-", index)
 	position := getPositionEast(float64(9*h.random.IntN(12)), pickItem(h.random, []float64{2, 5, 12}))
-	switch kind := h.random.IntN(108); {
+	kind := h.random.IntN(108)
+	h.trace = append(h.trace, fmt.Sprintf("%03d kind=%d rescuer=%s post=%s anybody=%s", index, kind, rescuer.self, post.self, anybody.self))
+	switch {
 	case kind < 12:
 		h.sendRoot(rescuer, phone, client.Mayday{Text: secret, Position: pickItem(h.random, []*client.Position{nil, getPositionEast(float64(100*index), 0)})}, secret, h.pickAddresses()...)
 	case kind < 17:
