@@ -80,7 +80,7 @@ func TestCopyWhoseManifestsAreOlderThanItsLogHasEveryRecord(t *testing.T) {
 }
 
 func TestSlowCopyThatLacksAnEarlierRecordIsRefusedByRestoreAndRaisesAFault(t *testing.T) {
-	incompleteCount := 0
+	incompleteCount, acceptedCount := 0, 0
 	for seed := range uint64(500) {
 		f, random := newFixture(t, seed, 0), rand.New(rand.NewPCG(seed, 1))
 		require.NoError(t, f.commit(newPut("resident", "value")))
@@ -90,7 +90,8 @@ func TestSlowCopyThatLacksAnEarlierRecordIsRefusedByRestoreAndRaisesAFault(t *te
 			random.Shuffle(len(names), func(a, b int) { names[a], names[b] = names[b], names[a] })
 		}
 		f.replaceWithSlowCopy(names, func() { f.addEntries(random.IntN(2 + int(seed%30))) })
-		_, restoreErr := f.adoptCopy(false)
+		restoredDisk := f.disk.Clone()
+		_, restoreErr := backup.AdoptCopy(f.getImportConfig(restoredDisk), false, &backup.Summary{})
 		require.NoError(t, f.open())
 		fault, actual := f.GetFault(), f.readRecords()
 		for key, value := range expected {
@@ -102,8 +103,21 @@ func TestSlowCopyThatLacksAnEarlierRecordIsRefusedByRestoreAndRaisesAFault(t *te
 			}
 		}
 		f.addEntries(20)
+		if restoreErr != nil {
+			require.Contains(t, fault+f.GetFault(), "were lost", "seed %d: %v", seed, restoreErr)
+			continue
+		}
+		acceptedCount++
+		f.process.Kill()
+		f.disk = restoredDisk
+		f.cutPowerAndReopen()
+		delete(expected, "cursor")
+		require.Subset(t, f.readRecords(), expected, "seed %d", seed)
+		require.False(t, f.HasLostWrites(), "seed %d", seed)
 	}
 	require.NotZero(t, incompleteCount)
+	require.NotZero(t, acceptedCount)
+	t.Logf("%d copies were incomplete, and %d were accepted", incompleteCount, acceptedCount)
 }
 
 // copyBackupOverNewerStore stops the store for a backup, adds entryCount archived records and a backlog, and copies the backup over its files.
@@ -135,6 +149,15 @@ func TestRestoreRefusesASnapshotThatWasCopiedOverAStore(t *testing.T) {
 	f.copySnapshotOverNewerStore(0)
 	_, err := f.adoptCopy(false)
 	require.ErrorIs(t, err, backup.ErrIncompleteCopy)
+	err = f.open()
+	require.True(t, errors.Is(err, store.ErrMixedBackup) || err == nil && f.HasLostWrites(), "a start without restore returned %v and no fault", err)
+}
+
+// requireMixedBackupError requires that a start fails, and that its error names the remedy.
+func (f *fixture) requireMixedBackupError() {
+	err := f.open()
+	require.ErrorIs(f.t, err, store.ErrMixedBackup)
+	require.ErrorContains(f.t, err, "give an unmixed copy to swarmnet restore")
 }
 
 func TestBackupOverAStoreWithoutNewArchivedRecordsIsRefused(t *testing.T) {
@@ -142,7 +165,7 @@ func TestBackupOverAStoreWithoutNewArchivedRecordsIsRefused(t *testing.T) {
 	require.NoError(t, f.commit(newPut("copy", "value")))
 	f.copyBackupOverNewerStore(0)
 	for range 2 {
-		require.ErrorIs(t, f.open(), store.ErrMixedBackup)
+		f.requireMixedBackupError()
 	}
 	require.NoError(t, f.disk.Remove("0.watermark"))
 	require.NoError(t, f.open())
@@ -184,7 +207,7 @@ func TestBackupThatIsCopiedOverANewerStoreIsRefused(t *testing.T) {
 	expected := f.readRecords()
 	backup := f.copyBackupOverNewerStore(100)
 	for range 2 {
-		require.ErrorIs(t, f.open(), store.ErrMixedBackup)
+		f.requireMixedBackupError()
 	}
 	require.NoError(t, f.disk.Remove("0.watermark"))
 	require.NoError(t, f.open())
@@ -281,9 +304,11 @@ func TestRestoreTakesACopyDuringWhichTheStoreStartedOrNamesItsLoss(t *testing.T)
 			lossCount++
 		} else {
 			require.Equal(t, "value", f.readRecords()["copy"], "%d commits", commitCount)
+			require.NoError(t, refusal)
 		}
 	}
 	require.NotZero(t, lossCount)
+	require.Less(t, lossCount, 30, "no copy was accepted")
 }
 
 func TestBackupOverAStoreThatReusedAFileNumberIsRefused(t *testing.T) {
@@ -303,5 +328,5 @@ func TestBackupOverAStoreThatReusedAFileNumberIsRefused(t *testing.T) {
 		_ = f.disk.Remove(name) // spareName is missing
 		f.writeFile(name, readFile(backup, name))
 	}
-	require.ErrorIs(t, f.open(), store.ErrMixedBackup)
+	f.requireMixedBackupError()
 }

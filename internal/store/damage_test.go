@@ -298,7 +298,7 @@ func TestLossOfEveryFileIsNamed(t *testing.T) {
 		require.Contains(t, f.GetFault(), "records were lost", pattern)
 		actual, _ := f.readAll()
 		if pattern == "*.manifest" {
-			require.Subset(t, actual, f.expected)
+			require.Equal(t, f.expected, actual)
 		}
 		f.expected = actual
 		f.writeRandomly(600)

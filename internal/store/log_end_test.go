@@ -139,21 +139,3 @@ func TestDamageToTheLastCommitRaisesAFaultIfThePowerLastedASecond(t *testing.T) 
 		require.Equal(t, lostValue, scanAll(f)["token"])
 	}
 }
-
-func TestDamageToBothManifestsKeepsTheRecordsAndWarnsOfDeletedOnes(t *testing.T) {
-	f := newFixture(t, 1, 0)
-	require.NoError(t, f.commit(newArchivePut("deleted", "value"), newArchivePut("kept", "value")))
-	f.Advance(time.Minute)
-	require.NoError(t, f.commit(store.Operation{Key: "deleted", Delete: true, Archive: true}))
-	for range 200 { // recycles the log
-		require.NoError(t, f.commit(newPut("filler", strings.Repeat("v", 700))))
-		f.Advance(time.Second)
-	}
-	f.process.Kill()
-	clearBytes(f.disk, "archive-a.manifest", 0, 64)
-	clearBytes(f.disk, "archive-b.manifest", 0, 64)
-	require.NoError(t, f.open())
-	require.Equal(t, "value", f.readRecords()["kept"])
-	require.Contains(t, f.GetFault(), "deleted records may have returned")
-	require.True(t, f.HasLostWrites())
-}

@@ -22,8 +22,6 @@ and `TestFilesThatAreRemovedFromARunningStoreAreWrittenAgain`.
 - A power cut before the watermark reaches the disk, together with damage to the very last commit, leaves the same bytes as a power cut during that commit. Only a second sync could tell them apart.
   A trial with that sync doubled the syncs of each commit, which `TestConcurrentWritesShareOneSync` rejects. In a loop of 500 plain writes on ext4, it raised the median from 0.19 to 0.39 ms.
   Every job and mayday would wait for it, to gain a fault but no record, so it was removed. Reporting every torn commit instead raises a false fault after ordinary power cuts. See `store.TestKnownIssueDamageToTheLastCommitAfterAPowerCutRaisesNoFault`.
-- If both manifests are damaged, deleted archived records can return. They are the only two copies of the deletions. The fault is raised, and the check now replaces one damaged copy within 10 s.
-  Once the log is recycled, the remaining files are the same whether the record was deleted or not, so recovery can only keep all such records or drop them all, and dropping loses the inbox.
-  Erasing a deleted record in place would rewrite a block that holds synced neighbors. A deletion record in the data files would change the format and only be a third copy; it was not built. See `store.TestKnownIssueDeletedRecordReturnsAfterDamageToBothManifests`.
+- If both manifests were damaged, deleted archived records returned, because those were the only two copies of the deletions. [Tombstones](../archive-tombstones.md) fixed that later.
 
 **Cost.** One unsynced write of 12 bytes for each commit, and two directory listings a second. The time is not measured. A copy of a running node whose watermark is newer than its log raises the fault, rightly.

@@ -3,8 +3,8 @@
 //
 // Data files hold the records, each with its key and checksum, and are only appended to. Index files map
 // sorted keys to addresses in them. The manifest lists the files and their dead byte ranges, so each key has
-// one live record and a deletion writes only the manifest. Every key is thus stored twice: an index names the
-// records that a data file has lost, and a damaged index is rebuilt from the data files.
+// one live record. Every key is thus stored twice: an index names the records that a data file has lost. Each data
+// file also has tombstones for its own dead records, so both an index and the manifest can be rebuilt from the data files.
 // journal/storage-engine.md gives the reasons.
 package archive
 
@@ -48,6 +48,11 @@ type Archive struct {
 	// unwritableFile is the latest data file on which an append failed with an I/O error. It takes no more records.
 	unwritableFile uint64
 	isTruncated    bool
+	// dueTombstones has the numbers of the data files with dead records that no tombstone lists.
+	dueTombstones map[uint64]bool
+	// retiredFiles is true for each unlisted data file that retireDataFile has written to.
+	retiredFiles     map[uint64]bool
+	areFileEndsClear bool // see clearUncommitted
 
 	viewCount      atomic.Int64 // see OpenView
 	hasRecords     atomic.Bool
@@ -59,7 +64,10 @@ type Archive struct {
 // Open opens the archive in config.FileSystem, or creates an empty one. With mustExist, a missing archive
 // counts as a loss.
 func Open(config Config, mustExist bool) (*Archive, error) {
-	a := &Archive{config: config, manifest: manifest{config: config}, openFiles: map[string]files.File{}, nextNumber: 1}
+	a := &Archive{
+		config: config, manifest: manifest{config: config}, openFiles: map[string]files.File{}, nextNumber: 1,
+		dueTombstones: map[uint64]bool{}, retiredFiles: map[uint64]bool{},
+	}
 	err := a.recoverVersion(mustExist)
 	if err != nil {
 		return nil, errors.Join(err, a.Close())

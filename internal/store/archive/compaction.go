@@ -14,12 +14,15 @@ const (
 )
 
 // Compact rewrites one data file that is damaged or has much dead space, or an index that was rebuilt. It
-// reports whether there was one.
+// reports whether there was one. It also writes the tombstones that are due.
 func (a *Archive) Compact(isSpaceScarce bool) (hasCompacted bool, err error) {
 	if !a.isCompactionDue(isSpaceScarce) {
 		return false, nil
 	}
 	err = a.runWrite(func(next *version) (err error) {
+		if freeBytes, err := a.checkSpace(nil, 0); err == nil {
+			a.appendDueTombstones(next, freeBytes) // precedes the evacuation, whose dead extents are not yet true
+		}
 		var moved []entry.Entry
 		if source := a.selectSource(next, isSpaceScarce); source != nil {
 			hasCompacted = true
@@ -38,7 +41,7 @@ func (a *Archive) isCompactionDue(isSpaceScarce bool) bool {
 	a.writeMutex.Lock()
 	defer a.writeMutex.Unlock()
 	isRebuilt := func(index indexFile) bool { return index.source.contents.Load().isInMemory }
-	return a.selectSource(a.current, isSpaceScarce) != nil || slices.ContainsFunc(a.current.indexes, isRebuilt)
+	return len(a.dueTombstones) > 0 || a.selectSource(a.current, isSpaceScarce) != nil || slices.ContainsFunc(a.current.indexes, isRebuilt)
 }
 
 // selectSource returns the data file of v that is due for a rewrite and cheapest to move, or nil.

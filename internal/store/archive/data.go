@@ -3,6 +3,7 @@ package archive
 import (
 	"encoding/binary"
 	"fmt"
+	"iter"
 	"slices"
 	"sync/atomic"
 
@@ -91,34 +92,49 @@ func (a *Archive) readRecord(target reference) (_ entry.Entry, isIntact bool, _ 
 
 // readLiveRecords returns the intact live records of file, and whether they are all of its live records.
 func (a *Archive) readLiveRecords(file dataFile) (records []locatedEntry, isComplete bool, err error) {
-	records, isComplete, err = file.decodeLiveRecords(file.file)
-	if err == nil && !isComplete {
-		a.reportDamage(&file)
-	}
-	return records, isComplete, err
-}
-
-// decodeLiveRecords is readLiveRecords for the contents of source, without a report.
-func (f *dataFile) decodeLiveRecords(source files.File) (records []locatedEntry, isComplete bool, err error) {
-	data := make([]byte, f.sizeBytes)
-	err = files.ReadPadded(source, data, 0)
+	data, err := file.readContents(file.file)
 	if err != nil {
 		return nil, false, err
 	}
-	missingBytes := f.getLiveBytes()
-	for offset := int64(0); offset < f.sizeBytes; {
-		record, isIntact := decodeRecord(data[offset:], newAddress(f.number, offset))
-		if !isIntact {
-			offset++
-			continue
-		}
-		sizeBytes := record.getReference().sizeBytes
-		if f.isLive(offset) {
-			records, missingBytes = append(records, record), missingBytes-sizeBytes
-		}
-		offset += sizeBytes
+	records, isComplete = file.decodeLiveRecords(data)
+	if !isComplete {
+		a.reportDamage(&file)
 	}
-	return records, missingBytes == 0, nil
+	return records, isComplete, nil
+}
+
+// readContents returns the committed bytes of f from source.
+func (f *dataFile) readContents(source files.File) ([]byte, error) {
+	data := make([]byte, f.sizeBytes)
+	return data, files.ReadPadded(source, data, 0)
+}
+
+// decodeRecords yields the intact records in data, the contents of the data file with number.
+func decodeRecords(number uint64, data []byte) iter.Seq[locatedEntry] {
+	return func(yield func(locatedEntry) bool) {
+		for offset := int64(0); offset < int64(len(data)); {
+			record, isIntact := decodeRecord(data[offset:], newAddress(number, offset))
+			if !isIntact {
+				offset++
+				continue
+			}
+			if !yield(record) {
+				return
+			}
+			offset += record.getReference().sizeBytes
+		}
+	}
+}
+
+// decodeLiveRecords is readLiveRecords for data, the contents of f, without a report.
+func (f *dataFile) decodeLiveRecords(data []byte) (records []locatedEntry, isComplete bool) {
+	missingBytes := f.getLiveBytes()
+	for record := range decodeRecords(f.number, data) {
+		if f.isLive(record.address.getOffset()) {
+			records, missingBytes = append(records, record), missingBytes-record.getReference().sizeBytes
+		}
+	}
+	return records, missingBytes == 0
 }
 
 // appendSorted is appendRecords with the backups in blocks of their own. The references are sorted too.

@@ -44,13 +44,27 @@ func encodeVersion(v *version, generation uint64) []byte {
 		body = body.Int(index.entryCount).Int(index.liveCount).Int(index.rootOffset).Int(index.sizeBytes)
 	}
 	for _, file := range v.dataFiles {
-		body = body.Uint(file.number).Int(file.sizeBytes).Size(len(file.dead))
-		var previousEnd int64
-		for _, dead := range file.dead {
-			body, previousEnd = body.Int(dead.start-previousEnd).Int(dead.end-dead.start), dead.end
-		}
+		body = file.appendDeadExtents(body.Uint(file.number).Int(file.sizeBytes))
 	}
 	return wire.Buffer(nil).Uint(uint64(files.UpdateChecksum(0, body))).Bytes(body)
+}
+
+func (f *dataFile) appendDeadExtents(body wire.Buffer) wire.Buffer {
+	body = body.Size(len(f.dead))
+	var previousEnd int64
+	for _, dead := range f.dead {
+		body, previousEnd = body.Int(dead.start-previousEnd).Int(dead.end-dead.start), dead.end
+	}
+	return body
+}
+
+func (f *dataFile) readDeadExtents(reader *wire.Reader) {
+	var previousEnd int64
+	for range reader.Uint() {
+		start := previousEnd + reader.Int()
+		previousEnd = start + reader.Int()
+		f.dead, f.deadBytes = append(f.dead, extent{start, previousEnd}), f.deadBytes+previousEnd-start
+	}
 }
 
 // decodeVersion returns a version without open files, or nil if data is damaged.
@@ -70,12 +84,7 @@ func decodeVersion(data []byte) (v *version, generation uint64) {
 	}
 	for reader.More() {
 		file := dataFile{number: reader.Uint(), sizeBytes: reader.Int()}
-		var previousEnd int64
-		for range reader.Uint() {
-			start := previousEnd + reader.Int()
-			previousEnd = start + reader.Int()
-			file.dead, file.deadBytes = append(file.dead, extent{start, previousEnd}), file.deadBytes+previousEnd-start
-		}
+		file.readDeadExtents(reader)
 		v.dataFiles = append(v.dataFiles, file)
 	}
 	return v, generation
@@ -207,10 +216,9 @@ func (a *Archive) saveManifest() error {
 	return a.removeUnlisted()
 }
 
+// removeUnlisted durably removes the data files that a.current does not list, or retires them while a view is open,
+// because adoptDataFiles would take their records as live. It also removes such indexes.
 func (a *Archive) removeUnlisted() (err error) {
-	if a.viewCount.Load() > 0 {
-		return nil
-	}
 	unlisted := maps.Clone(a.openFiles)
 	for _, file := range a.current.dataFiles {
 		delete(unlisted, files.FormatName(file.number, dataExtension))
@@ -218,9 +226,20 @@ func (a *Archive) removeUnlisted() (err error) {
 	for _, index := range a.current.indexes {
 		delete(unlisted, files.FormatName(index.number, indexExtension))
 	}
+	hasView, hasRemovedData := a.viewCount.Load() > 0, false
 	for _, name := range slices.Sorted(maps.Keys(unlisted)) {
-		delete(a.openFiles, name)
-		err = errors.Join(err, unlisted[name].Close(), files.RemoveIfPresent(a.config.FileSystem, name))
+		number, isData := files.ParseName(name, dataExtension)
+		if !hasView {
+			delete(a.openFiles, name)
+			delete(a.retiredFiles, number)
+			err = errors.Join(err, unlisted[name].Close(), files.RemoveIfPresent(a.config.FileSystem, name))
+			hasRemovedData = hasRemovedData || isData
+		} else if isData {
+			a.retireDataFile(number, unlisted[name])
+		}
+	}
+	if hasRemovedData {
+		err = errors.Join(err, a.config.FileSystem.Sync())
 	}
 	return err
 }

@@ -25,7 +25,7 @@ func (a *Archive) recoverVersion(mustExist bool) error {
 	case a.current == nil:
 		// The second copy is created after the first is synced.
 		if mustExist || len(existing) > 0 || slices.Contains(names, manifestNames[0]) && slices.Contains(names, manifestNames[1]) {
-			a.reportLoss("both copies of the archive's manifest are damaged or missing, so deleted records may have returned")
+			a.reportLoss("both copies of the archive's manifest are damaged or missing")
 		}
 		return a.adoptDataFiles(existing)
 	}
@@ -85,8 +85,8 @@ func (a *Archive) openListed() (err error) {
 	return nil
 }
 
-// adoptDataFiles sets a.current without a manifest. The newest intact record of each key is live, so deleted
-// records may return.
+// adoptDataFiles sets a.current without a manifest. Of the intact records that no tombstone lists, the newest of
+// each key is live.
 func (a *Archive) adoptDataFiles(dataFiles []dataFile) (err error) {
 	a.current = &version{dataFiles: dataFiles}
 	var references []reference
@@ -94,14 +94,13 @@ func (a *Archive) adoptDataFiles(dataFiles []dataFile) (err error) {
 		file := &dataFiles[position]
 		file.sizeBytes, err = file.file.GetSize()
 		file.sizeBytes = files.AlignUp(file.sizeBytes, a.config.BlockBytes)
-		records, _, readErr := a.readLiveRecords(*file)
+		data, readErr := file.readContents(file.file)
 		if err != nil || readErr != nil {
 			return cmp.Or(err, readErr)
 		}
-		for _, record := range records {
+		for _, record := range decodeUndeletedRecords(file.number, data) {
 			references = append(references, record.getReference())
 		}
-		file.isDamaged.Store(false)
 	}
 	references = selectNewest(references)
 	if len(references) > 0 {
@@ -117,6 +116,7 @@ func (a *Archive) adoptDataFiles(dataFiles []dataFile) (err error) {
 			gaps = append(gaps, extent{live.end, file.sizeBytes})
 		}
 		file.markDead(gaps...)
+		a.dueTombstones[file.number] = true // for the records that only a newer one has replaced
 	}
 	return nil
 }

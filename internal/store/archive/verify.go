@@ -34,12 +34,19 @@ func (a *Archive) Verify() {
 }
 
 func (a *Archive) verifyDataFile(file dataFile) {
-	isComplete := false
+	var data []byte
 	err := files.ReadUncached(a.config.FileSystem, files.FormatName(file.number, dataExtension), func(medium files.File) (err error) {
-		_, isComplete, err = file.decodeLiveRecords(medium)
+		data, err = file.readContents(medium)
 		return err
 	})
-	if err == nil && !isComplete {
+	if err != nil {
+		a.countIncident(err)
+		return
+	}
+	if file.lacksTombstone(data) { // it is damaged, or the disk was full, or the file is of format 3 or 4
+		a.dueTombstones[file.number] = true
+	}
+	if _, isComplete := file.decodeLiveRecords(data); !isComplete {
 		file.isDamaged.Store(true)
 		_, _, err = a.readLiveRecords(file) // reports a loss unless the page cache has the records
 		a.incidentCount.Add(1)

@@ -55,7 +55,7 @@ func (a *Archive) Apply(batch []entry.Entry, checkpoint uint64) error {
 		if err != nil {
 			return err
 		}
-		return a.addEntries(next, added, spareBytes)
+		return a.addEntries(next, added, a.appendDueTombstones(next, spareBytes))
 	})
 }
 
@@ -70,9 +70,11 @@ func (a *Archive) runWrite(change func(next *version) error) error {
 	if err != nil {
 		return err
 	}
+	a.clearUncommitted()
 	next := a.current.clone()
 	err = change(next)
 	if err != nil {
+		a.areFileEndsClear = false
 		return errors.Join(err, a.removeUnlisted())
 	}
 	a.publishVersion(next)
@@ -109,7 +111,7 @@ func (a *Archive) removeKeys(next *version, sorted []entry.Entry) error {
 		}
 		if index != nil {
 			index.liveCount--
-			removed = append(removed, live)
+			removed, a.dueTombstones[live.address.getFileNumber()] = append(removed, live), true
 		}
 	}
 	next.markDead(removed)
