@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
+	"strings"
 	"time"
 )
 
@@ -90,6 +91,16 @@ type Marker struct {
 	Version    int64 `json:"version,omitempty"`
 	IsTeamOnly bool  `json:"team_only,omitempty"` // only in messages of earlier releases; a client's value is discarded
 	IsForPosts bool  `json:"for_posts,omitempty"` // only in messages of earlier releases; a client's value is discarded
+}
+
+// IsBuiltInType reports whether swarmnet defines contentType, in the spelling of a message that a handheld has accepted.
+// Every other type, even one with ContentTypeBuiltInPrefix, is chat: a text, a photo or a file.
+func IsBuiltInType(contentType string) bool {
+	switch contentType {
+	case ContentTypeMayday, ContentTypeSurvivor, ContentTypeMarker, ContentTypeResponse:
+		return true
+	}
+	return strings.HasPrefix(contentType, ContentTypeInternalPrefix)
 }
 
 // NewContent returns the content that carries payload.

@@ -18,7 +18,7 @@ const (
 	AddressTeamPrefix = "team:"
 )
 
-// ContentTypeBuiltInPrefix begins the content types that swarmnet defines. Every other type is chat: a text, a photo or a file.
+// ContentTypeBuiltInPrefix begins the content types that swarmnet defines; see IsBuiltInType.
 const ContentTypeBuiltInPrefix = "application/vnd.swarmnet."
 
 // ContentTypeInternalPrefix begins the content types of the messages that handhelds exchange for their own

@@ -42,7 +42,7 @@ type GuestTable struct {
 
 // isFromGuest reports whether delivery is an outsider's chat message to a team.
 func (t *GuestTable) isFromGuest(delivery message.Delivery) bool {
-	return delivery.Channel != "" && delivery.Channel != message.AllHands && !strings.HasPrefix(delivery.ContentType, client.ContentTypeBuiltInPrefix) &&
+	return delivery.Channel != "" && delivery.Channel != message.AllHands && !client.IsBuiltInType(delivery.ContentType) &&
 		identity.FoldCallsign(t.handheld.GetRoster().GetSender(delivery).Team) != identity.FoldCallsign(delivery.Channel)
 }
 

@@ -118,6 +118,24 @@ test("shows a voice clip, a document and a text that is no UTF-8, and saves thei
   assert.deepEqual(readFileSync(await download.path()), bytes);
 });
 
+test("shows a message of an undefined type with swarmnet's prefix as a file, on both pages and at its sender", async () => {
+  const [earlierType, laterType] = ["application/vnd.swarmnet.triage+json", "Application/vnd.swarmnet.mayday"];
+  const deliverToBoth = (type) => swarm.deliverMessage("h18", { to: ["h17", "command-post"], content_type: type, data: { count: 3 } });
+  await deliverToBoth(earlierType);
+  const [recipient, post] = [await openRescuerPage(swarm, "h17"), await openConsole(swarm)];
+  await openConversation(recipient, "h18");
+  await pressButton(post.locator("nav"), /^Messages/);
+  await pressButton(post.locator("#conversation-list"), "h18");
+  await deliverToBoth(laterType);
+  const sender = await openRescuerPage(swarm, "h18");
+  await openConversation(sender, "h17");
+  for (const page of [recipient, post, sender]) {
+    for (const type of [earlierType, laterType]) await expectText(page.locator("#message-list"), `File (${type}`);
+    const [download] = await Promise.all([page.waitForEvent("download"), pressButton(page.locator(".message", { hasText: "triage" }), "Save the file")]);
+    assert.deepEqual(JSON.parse(readFileSync(await download.path(), "utf8")), { count: 3 });
+  }
+});
+
 test("offers a picture that browsers cannot show as a file", async () => {
   for (const type of ["image/heic", "image/tiff"]) await swarm.deliverMessage("h16", { to: ["h15"], content_type: type, bytes: "AAEC" });
   const page = await openRescuerPage(swarm, "h15");

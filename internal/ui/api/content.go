@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"mime"
 	"regexp"
-	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -119,9 +118,8 @@ func isPhoto(contentType string) bool {
 
 // isFile reports whether content is neither a text, a picture nor of a built-in type.
 func isFile(content message.Content) bool {
-	return !slices.ContainsFunc([]string{"text/", "image/", client.ContentTypeBuiltInPrefix}, func(prefix string) bool {
-		return strings.HasPrefix(strings.ToLower(getContentType(content)), prefix)
-	})
+	contentType := getContentType(content)
+	return !strings.HasPrefix(strings.ToLower(contentType), "text/") && !isPhoto(contentType) && !client.IsBuiltInType(contentType)
 }
 
 func getContentType(content message.Content) string {

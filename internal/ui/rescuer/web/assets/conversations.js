@@ -1,8 +1,8 @@
 // Groups texts, photos and files by conversation. A conversation is identified by its address.
 
 import { TEAM_PREFIX } from "./contacts.js";
-import { BUILT_IN_PREFIX, IMAGE_PREFIX, formatFile } from "./format.js";
-import { inboxLists } from "./inbox.js";
+import { IMAGE_PREFIX, formatFile } from "./format.js";
+import { inboxLists, isBuiltInType } from "./inbox.js";
 import { listSent, listUnsent } from "./outgoing.js";
 import { state } from "./state.js";
 import { loadValue, saveValue } from "./storage.js";
@@ -13,7 +13,7 @@ export const EXCERPT_LENGTH = 200;
 /** @param {Content & {has_file?: boolean}} content */
 export const isPhoto = ({ content_type = "", bytes, has_file: hasFile }) => content_type.toLowerCase().startsWith(IMAGE_PREFIX) && Boolean(bytes || hasFile);
 /** @param {Content} content */
-const isChat = ({ content_type = "" }) => !content_type.toLowerCase().startsWith(BUILT_IN_PREFIX);
+const isChat = ({ content_type = "" }) => !isBuiltInType(content_type);
 /** It also serves the excerpt of an unread message, which has no bytes. @param {Content} content */
 export const formatContent = (content) => content.text ?? (content.content_type?.toLowerCase().startsWith(IMAGE_PREFIX) ? "Photo" : formatFile(content));
 /** @param {string} channel */

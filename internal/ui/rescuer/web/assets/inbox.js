@@ -12,6 +12,10 @@ const RETRY_DELAY_MS = 1000;
 const POLL_PAUSE_MS = 200;
 const LONG_POLL_SECONDS = 15;
 const LONG_POLL_TIMEOUT_MS = 25_000;
+const BUILT_IN_TYPES = ["mayday", "survivor", "marker", "response"].map((name) => `${BUILT_IN_PREFIX}${name}+json`);
+
+/** Every other type, even one with BUILT_IN_PREFIX, is chat: a text, a photo or a file. @param {string} contentType */
+export const isBuiltInType = (contentType) => BUILT_IN_TYPES.includes(contentType);
 
 /** Returns the ordered and the flagged deliveries of a page, oldest first. @param {{deliveries: Delivery[], repeats?: Delivery[]}} page */
 const listEntries = ({ deliveries, repeats = [] }) => deliveries.concat(repeats.filter(({ flag }) => flag)).sort((a, b) => a.cursor - b.cursor);
@@ -95,7 +99,7 @@ export const inboxLists = Object.values(inbox);
 /** Returns undefined for a type that swarmnet defines. @param {Delivery} delivery @returns {DeliveryList | undefined} */
 export function findList({ content_type: contentType }) {
   const hasPrefix = (/** @type {string} */ prefix) => contentType.toLowerCase().startsWith(prefix);
-  return hasPrefix(TEXT_PREFIX) ? inbox.chat : hasPrefix(IMAGE_PREFIX) ? inbox.photos : hasPrefix(BUILT_IN_PREFIX) ? undefined : inbox.files;
+  return hasPrefix(TEXT_PREFIX) ? inbox.chat : hasPrefix(IMAGE_PREFIX) ? inbox.photos : isBuiltInType(contentType) ? undefined : inbox.files;
 }
 
 /**
