@@ -52,13 +52,14 @@ That mayday ends the retries, and an attempt that is still running cannot cancel
 **Tests.** "repeats a cancellation until the incident log has loaded" and "neither delays nor ends a mayday with the retry of an earlier cancellation" fail without the fix.
 "sends and shows a mayday that waited behind a refused cancellation" now keeps refusing the second cancellation's key, so that only **Retry** can pass it.
 
-## The retries of several tabs delay a later mayday (open)
+## The retries of several tabs delayed a later mayday
 
 **Found by** a tester of the retries, a model. With three to five tabs, a later mayday was accepted after 0.4 to 1.7 s in 8 of 9 runs. With one or two tabs, and before the retries, it needed at most 0.1 s.
 No mayday was lost or ended. This is a regression of b7e8837a, whose message wrongly says that a later mayday does not wait for the retries.
 
 **Cause.** Every tab runs `retryCancellation`, and the handheld holds each attempt for up to 2 s. Together with the long polls, the attempts take the browser's six connections, and `suspendUploads` does not abort them.
-No fix was tried. Aborting the attempts like uploads, or retrying from one tab only, might be enough.
 
-**Test.** "sends a mayday while six tabs repeat a refused cancellation" in `test/interop/connections.test.js` is marked `todo`. Its proxy holds the retries and answers long polls at once, so that only the retries take connections. It passes with five tabs.
+**Fix.** Maydays have [their own pool of connections](bug-new-second-tab-blocks-mayday.md#videos-and-a-frozen-tab-delayed-a-mayday), which the retries do not use.
+
+**Test.** "sends a mayday while six tabs repeat a refused cancellation" in `test/interop/connections.test.js` fails without the fix. Its proxy holds the retries and answers long polls at once, so that only the retries take connections. Without the fix, it passes with five tabs.
 A first version kept the long polls, and passed with three tabs, which had only two long polls running. It failed with four, but the end of a long poll could have let it pass by chance.

@@ -40,11 +40,22 @@ Putting photos under the lease was rejected: all chat would wait up to 150 s beh
 The change to single attempts had removed its check that uploads stay stopped, which an attempt's timeout of 4 s could now break. The test disables that timeout and has the check again.
 It fails if uploads do not wait for `uploadSuspension`.
 
-## Videos and a frozen tab still delay a mayday (open)
+## Videos and a frozen tab delayed a mayday
 
 A model measured the cost above in Chromium, behind a proxy that holds uploads. A frozen tab had three images and a video in progress, and the other tab had a video and the inbox's poll.
 That tab's mayday reached the handheld after 15 s, and after 0.2 s if the first tab was not frozen (one run each). With a sixth upload in place of the poll, I expect it to wait until an upload ends.
 
-**Not tried.** No page can abort a frozen tab's requests. A mayday could abort its own tab's poll and video, but a video would start from its beginning.
+**Cause.** Every earlier fix counted connections, but no page can abort a frozen tab's requests, and each new kind of request broke the count.
 
-**Test.** "sends a mayday beside two videos and the images of a frozen tab" in `test/interop/connections.test.js` is marked `todo`.
+| Option | Verdict |
+|---|---|
+| The mayday aborts its own tab's poll and video | A video would start again, and a frozen tab can still hold all six. Not built |
+| HTTP/2 | It lifts the limit only over HTTPS. In a browser with one pool, a mayday would share a TCP connection with every video and wait behind its buffered bytes, which is the common case. The server also measures a job's arrival time for each connection. Not built |
+| `credentials: "omit"` | Chosen. The Fetch standard keys its connection pool by credentials, so such a request has six connections of its own, also over plain HTTP. The token is a header, and is still sent |
+
+Only maydays, their cancellations, and the reload of the alerts that the next mayday waits for use that pool. Each tab has one such request at a time, and a frozen tab's ends when the handheld answers it.
+
+**Limit.** Only Chromium was measured. WebKit's `NetworkSessionCocoa::sessionWrapperForTask` gives both kinds of request the same session, so I expect no gain in Safari. The lease and the suspension of uploads therefore stay.
+
+**Test.** "sends two maydays beside two videos and the images of a frozen tab" in `test/interop/connections.test.js` fails without the fix. It had a limit of 5 s, below the long poll's 15 s.
+Now the proxy holds the poll and the pages' timeouts are disabled, so a mayday without the fix waits for ever, and a slow host cannot fail the test.

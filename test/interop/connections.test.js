@@ -1,4 +1,4 @@
-// The rescuer page's use of the six connections that Chromium opens to one HTTP/1.1 server.
+// Maydays while the rescuer page's other requests hold the six connections that Chromium opens to one HTTP/1.1 server.
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
@@ -8,8 +8,7 @@ import { after, test } from "node:test";
 import { expectCoverage, expectText, openRescuerPage, openTab, pressAndConfirm, sendMayday } from "./browser.js";
 import { createGate, getImagePath, startSwarm, waitUntil } from "./swarm.js";
 
-const MAYDAY_LIMIT_MS = 5000;
-const CANCELLATION_TIMEOUT_MS = 4000; // MIN_POST_TIMEOUT_MS of outgoing.js
+const MIN_REQUEST_TIMEOUT_MS = 4000; // MIN_POST_TIMEOUT_MS of outgoing.js
 
 const swarm = await startSwarm();
 after(() => swarm.stop());
@@ -39,11 +38,30 @@ async function startProxy(context, interceptRequest = () => false) {
 
 const createFile = (name) => ({ name, mimeType: "application/octet-stream", buffer: readFileSync(getImagePath("person-24px.jpg")) });
 
-test("sends a mayday beside two videos and the images of a frozen tab", { todo: true }, async (context) => {
-  const proxy = await startProxy(context);
+async function expectMayday(handheld, text) {
+  const hasMayday = async () => (await swarm.request(`/v1/handhelds/${handheld}/messages`)).messages.some(({ data }) => data?.text === text);
+  await waitUntil(`the handheld has the mayday "${text}"`, hasMayday);
+}
+
+// disableTimeouts keeps each request of page running until it is answered, however slow the host is. So a mayday that
+// waits for a connection never gets one, and the tests need no time limit. The page can still abort a request.
+function disableTimeouts(page) {
+  return page.evaluate((minTimeoutMS) => {
+    const { setTimeout } = window;
+    window.setTimeout = (callback, delayMS) => (delayMS >= minTimeoutMS ? 0 : setTimeout(callback, delayMS));
+  }, MIN_REQUEST_TIMEOUT_MS);
+}
+
+test("sends two maydays beside two videos and the images of a frozen tab", async (context) => {
+  let holdsPolls = false, heldPollCount = 0;
+  const proxy = await startProxy(context, (request) => {
+    request.url = request.url.replace(/wait=\d+/, "wait=0");
+    return holdsPolls && request.url.includes("/inbox?") && ++heldPollCount;
+  });
   const frozenTab = await openRescuerPage({ ...swarm, url: proxy.url }, "h1");
   const page = await openTab(frozenTab);
   await expectCoverage(page);
+  await Promise.all([frozenTab, page].map(disableTimeouts));
   await frozenTab.setInputFiles("#scan-files", ["0.jpg", "1.jpg", "2.jpg"].map(createFile));
   await waitUntil("three images have started", () => proxy.uploadCount >= 3);
   await frozenTab.setInputFiles("#scan-files", createFile("first.mp4"));
@@ -51,26 +69,19 @@ test("sends a mayday beside two videos and the images of a frozen tab", { todo: 
   const session = await frozenTab.context().newCDPSession(frozenTab);
   await session.send("Debugger.enable");
   await session.send("Debugger.pause");
-  await swarm.deliverMessage("h2", { to: ["h1"], text: "Ends the frozen tab's long poll" });
   await page.setInputFiles("#scan-files", createFile("second.mp4"));
   await waitUntil("the second video has started", () => proxy.uploadCount >= 5);
+  holdsPolls = true;
+  await waitUntil("a long poll has taken the sixth connection", () => heldPollCount);
 
-  // The page's long poll takes the sixth connection.
-  await sendMayday(page, "Roof collapsed");
-  const hasMayday = async () => (await swarm.request("/v1/handhelds/h1/messages")).messages.some(({ data }) => data?.text === "Roof collapsed");
-  await waitUntil("the handheld has the mayday", hasMayday, MAYDAY_LIMIT_MS);
+  for (const text of ["Roof collapsed", "Water is rising"]) {
+    await sendMayday(page, text);
+    await expectMayday("h1", text);
+  }
 });
 
-// disableRetryTimeout keeps each retry of a cancellation running, however slow the host is. The page can still abort it.
-function disableRetryTimeout(page) {
-  return page.evaluate((timeoutMS) => {
-    const { setTimeout } = window;
-    window.setTimeout = (callback, delayMS) => (delayMS === timeoutMS ? 0 : setTimeout(callback, delayMS));
-  }, CANCELLATION_TIMEOUT_MS);
-}
-
 // Fewer tabs suffice beside their long polls, but those free a connection whenever they end.
-test("sends a mayday while six tabs repeat a refused cancellation", { todo: true }, async (context) => {
+test("sends a mayday while six tabs repeat a refused cancellation", async (context) => {
   const TAB_COUNT = 6;
   const refusalGate = createGate();
   let cancellationKey, requestCount = 0, isCancelling = false;
@@ -90,12 +101,11 @@ test("sends a mayday while six tabs repeat a refused cancellation", { todo: true
   const tabs = [page];
   while (tabs.length < TAB_COUNT) tabs.push(await openTab(page));
   await Promise.all(tabs.map((tab) => expectCoverage(tab)));
-  await Promise.all(tabs.map(disableRetryTimeout));
+  await Promise.all(tabs.map(disableTimeouts));
   isCancelling = true;
   await pressAndConfirm(page, "I am safe");
   await waitUntil("each tab repeats the cancellation", () => requestCount >= 2 * TAB_COUNT);
 
   await sendMayday(page, "Roof collapsed");
-  const hasMayday = async () => (await swarm.request("/v1/handhelds/h3/messages")).messages.some(({ data }) => data?.text === "Roof collapsed");
-  await waitUntil("the handheld has the mayday", hasMayday, MAYDAY_LIMIT_MS);
+  await expectMayday("h3", "Roof collapsed");
 });

@@ -74,6 +74,14 @@ export const isTokenRefused = (error) => error instanceof Problem && (error.code
 /** A server error without a code comes from a proxy or a broken response, and says nothing of the outcome. @param {unknown} error @returns {error is Problem} */
 export const isRefusal = (error) => error instanceof Problem && (error.status < 500 || error.code !== "");
 
+/**
+ * The options that give a request a connection of the second pool, which only maydays and their confirmations may use.
+ * A browser opens at most six connections to one HTTP/1.1 server for all its tabs, and no tab can abort a frozen tab's
+ * requests. The Fetch standard keeps requests without credentials in a pool of their own. The token is a header, so it is still sent.
+ * @type {RequestOptions}
+ */
+export const MAYDAY_POOL = { credentials: "omit" };
+
 /** @typedef {Omit<RequestInit, "signal"> & {timeoutMS?: number, controller?: AbortController}} RequestOptions */
 
 /**
@@ -112,8 +120,8 @@ const uploadControllers = new Set();
 let uploadSuspension = null;
 
 /**
- * Aborts this page's uploads, and repeats them once request has settled. A browser opens at most six connections to one
- * HTTP/1.1 server, and the uploads of its tabs can take them all. Calls must not overlap.
+ * Aborts this page's uploads, and repeats them once request has settled. That frees the link, and also connections in
+ * Safari, which has no MAYDAY_POOL. Calls must not overlap.
  * @template T
  * @param {Promise<T>} request
  */
@@ -133,7 +141,7 @@ function suspendUploads(request) {
  * @param {AbortSignal} [options.signal] ends the attempts, and leaves the outcome unknown
  * @param {number} [options.maxUnavailableCount] the number of "unavailable" responses that count as a refusal
  * @param {boolean} [options.isUpload] makes the request subject to suspendUploads
- * @param {boolean} [options.isMayday] suspends the uploads during each attempt
+ * @param {boolean} [options.isMayday] uses MAYDAY_POOL, and suspends the uploads during each attempt
  */
 export async function postUntilAnswered(path, key, body, { firstTimeoutMS = REQUEST_TIMEOUT_MS, signal, maxUnavailableCount = Infinity, isUpload = false, isMayday = false } = {}) {
   for (let attempt = 0, unavailableCount = 0; ; attempt++) {
@@ -145,7 +153,7 @@ export async function postUntilAnswered(path, key, body, { firstTimeoutMS = REQU
     signal?.addEventListener("abort", abortAttempt);
     if (isUpload) uploadControllers.add(controller);
     try {
-      const request = requestJSON(path, { method: "POST", headers: { "Idempotency-Key": key }, body, timeoutMS, controller });
+      const request = requestJSON(path, { method: "POST", headers: { "Idempotency-Key": key }, body, timeoutMS, controller, ...(isMayday && MAYDAY_POOL) });
       return await (isMayday ? suspendUploads(request) : request);
     } catch (error) {
       if (isRefusal(error) && !TRANSIENT_CODES.includes(error.code)) throw error;

@@ -1,6 +1,6 @@
 // The page's copy of the handheld's incident log, which knows what is open however many messages have followed.
 
-import { formatQuery, requestJSON } from "./api.js";
+import { MAYDAY_POOL, formatQuery, requestJSON } from "./api.js";
 import { TEAM_PREFIX } from "./contacts.js";
 import { Poller, state } from "./state.js";
 import { loadValue } from "./storage.js";
@@ -61,8 +61,8 @@ export function createIncidentPoller(getPath, apply, request = requestJSON) {
   return poller;
 }
 
-/** @param {number} timeoutMS */
-const requestAlerts = (timeoutMS) => requestJSON(`${state.basePath}/alerts?after=${loadValue("answer-cursor", 0)}`, { timeoutMS });
+/** @param {import("./api.js").RequestOptions} options */
+const requestAlerts = (options) => requestJSON(`${state.basePath}/alerts?after=${loadValue("answer-cursor", 0)}`, options);
 
 /** @param {Alerts} alerts */
 function setAlerts(alerts) {
@@ -70,12 +70,12 @@ function setAlerts(alerts) {
   setChangeCount(alerts.change_count);
 }
 
-export const alertPoller = new Poller(() => requestAlerts(POLL_TIMEOUT_MS), setAlerts);
+export const alertPoller = new Poller(() => requestAlerts({ timeoutMS: POLL_TIMEOUT_MS }), setAlerts);
 
-/** Resolves once log.alerts has every message that the handheld has accepted, or the request has failed. */
+/** Resolves once log.alerts has every message that the handheld has accepted, or the request has failed. The next mayday waits for it. */
 export async function reloadAlerts() {
   alertPoller.refresh();
-  await requestAlerts(RELOAD_TIMEOUT_MS).then(setAlerts, () => {}); // the status poller reports a lost connection
+  await requestAlerts({ ...MAYDAY_POOL, timeoutMS: RELOAD_TIMEOUT_MS }).then(setAlerts, () => {}); // the status poller reports a lost connection
 }
 
 /** Returns the message IDs of this person's maydays that are not cancelled. @param {Alerts | null} alerts */
