@@ -344,3 +344,16 @@ The slowest mayday took 0.46 s in `flooded_link` and 0.48 s in `flooded_processo
 
 Both regressions of 1449d75 are fixed: the orphan is dropped, and all 78 cases of the outage take at most 1.6 s. Reading found no new defect.
 The `custody` tests still pass without the rule that keeps successors out of the urgent reserve, because the new tests use only `ClassMessage`.
+
+## The store's tests of copied directories, from f8f3d34d to 594a3575
+
+A model that wrote neither `backup` nor `restore` compared the two versions of `internal/store/backup_test.go`. No seed, count or limit had changed.
+The changed tests follow the new contract, in which `restore` judges a copy, but they had four gaps. All are closed, and the stricter tests found no fault.
+
+| Test | Verdict | Now |
+|---|---|---|
+| `TestSlowCopyThatLacksAnEarlierRecord…` | It keeps the old check that an incomplete copy raises a fault. It never read what `restore` accepts, and would pass if `restore` refused everything | An accepted copy must have every earlier record after a power cut. A refusal needs a loss that a start reports too. Of 500 copies, 147 lack an earlier record, and 17 are accepted |
+| `TestRestoreRefusesASnapshotThatWasCopiedOverAStore` | Weaker than the known issue, which expected the node's own start to refuse | That start must refuse or raise the fault, as the manual says |
+| `TestRestoreTakesACopyDuringWhichTheStoreStarted…` | It would pass if all 30 copies were refused | Some must be accepted, without any error |
+| Three tests of a backup over a newer store | Weaker: they no longer checked that the error names the remedy | They do |
+| `TestSlowBackupOfABusyStore…` in `snapshot_test.go` | It takes over the known issue's demand that no copy is incomplete, for `backup`. A file-by-file copy can still be incomplete | Unchanged |
