@@ -41,7 +41,8 @@ func (a *Archive) isCompactionDue(isSpaceScarce bool) bool {
 	a.writeMutex.Lock()
 	defer a.writeMutex.Unlock()
 	isRebuilt := func(index indexFile) bool { return index.source.contents.Load().isInMemory }
-	return len(a.dueTombstones) > 0 || a.selectSource(a.current, isSpaceScarce) != nil || slices.ContainsFunc(a.current.indexes, isRebuilt)
+	canWriteTombstone := len(a.dueTombstones) > 0 && a.GetAvailableBytes() >= a.config.BlockBytes
+	return canWriteTombstone || a.selectSource(a.current, isSpaceScarce) != nil || slices.ContainsFunc(a.current.indexes, isRebuilt)
 }
 
 // selectSource returns the data file of v that is due for a rewrite and cheapest to move, or nil.
