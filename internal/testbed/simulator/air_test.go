@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 	"testing"
@@ -9,6 +10,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/net/radio"
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/report"
 	"github.com/vuhara/swarmnet/internal/testbed/model/scenario"
 	"github.com/vuhara/swarmnet/internal/testbed/model/wifi/hardware"
@@ -70,6 +73,57 @@ func TestTrafficAccountsForTheAirAndTheUploads(t *testing.T) {
 	var summary strings.Builder
 	require.NoError(t, result.WriteSummary(&summary))
 	assert.Regexp(t, `(?s)\nhandheld +bulk +0\.\d+ .*\ntransfer/\d+ +h>d .*\ncounters/s: .*\nresult +PASS`, summary.String())
+}
+
+func TestNodesChangeChannelsOverhearAndLeaveAfterARadar(t *testing.T) {
+	parsed, err := scenario.Parse(`
+area: {width_m: 300, height_m: 300}
+drones: [{name: fleet, count: 3, speed_mps: [0, 0]}]
+radio: {wifi: {profile: three_radio}}`)
+	require.NoError(t, err)
+	swarm, err := NewSwarm(Config{Scenario: parsed})
+	require.NoError(t, err)
+	payload, received := []byte("not of the link layer"), map[mesh.NodeID]radio.Packet{}
+	swarm.FilterPacket = func(receiver mesh.NodeID, packet radio.Packet) bool {
+		if bytes.Equal(packet.Data, payload) {
+			received[receiver] = packet
+		}
+		return true
+	}
+	sender, receiver, monitor := swarm.drones[0], swarm.drones[1], swarm.drones[2]
+	configureDrones := func(role radio.Role, channel int) {
+		for _, current := range swarm.drones {
+			require.NoError(t, current.port.ListDevices()[role].Configure(radio.Settings{Channel: channel, WidthMHz: 20, PowerDBm: 20, CoverageClass: 2, IsMonitoring: current == monitor}))
+		}
+	}
+	sendPacket := func(from *node, destination radio.Address) {
+		clear(received)
+		from.port.Send(destination, payload, radio.Marking{})
+		swarm.Run(100 * time.Millisecond)
+	}
+	requireExchange := func(role radio.Role, broadcast radio.Address) {
+		sendPacket(receiver, broadcast)
+		require.Contains(t, received, sender.id)
+		address := received[sender.id].Source
+		sendPacket(sender, address)
+		require.Equal(t, role, received[receiver.id].Role)
+		require.Zero(t, received[receiver.id].Overheard)
+		require.Equal(t, address, received[monitor.id].Overheard)
+	}
+	configureDrones(radio.RoleThird, 100)
+	requireExchange(radio.RoleThird, radio.BroadcastThird)
+	configureDrones(radio.RoleAccess, 44)
+	swarm.Run(300 * time.Millisecond)
+	requireExchange(radio.RoleAccess, radio.BroadcastAccess)
+
+	third := sender.port.ListDevices()[radio.RoleThird]
+	require.False(t, third.TakeRadarNotice())
+	swarm.Apply(scenario.Event{Kind: scenario.EventRadar, Center: scenario.Position{150, 150}, RadiusM: 1000, ForS: 1})
+	swarm.Run(1200 * time.Millisecond)
+	require.True(t, third.TakeRadarNotice())
+	require.Equal(t, radio.ChannelBarred, third.ListChannels()[0].State)
+	sendPacket(receiver, radio.BroadcastThird)
+	require.Empty(t, received)
 }
 
 func TestLinkFaultsApplyToTheAir(t *testing.T) {
