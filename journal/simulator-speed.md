@@ -46,3 +46,34 @@ A channel is one sequence of events, and that protocol puts all handhelds on the
 **1,000 drones fit into 16 GB for 20 s of load.** `simulate large --duration 20s --set drain_s=3 --workers 12` peaked at 15.2 GiB, with the garbage limited to 2 GiB. After 3 s the live heap was 8 GiB, of which
 1.8 GiB were the rosters of 335 handheld processes, and 0.7 GiB each ciphers and directories. It grows with the sealed messages on the disks, which do not compress, and with the history's index.
 `small-host.yaml` has 17 MB live for each drone after 100 s, so the whole 120 s of `large.yaml` will need more than 20 GB.
+
+## The inner loop on Wi-Fi
+
+**Problem.** Several runs of `wifi-small.yaml` and `wifi.yaml` share one host during work on the protocol, so processor time counts more than wall time. The host had **a load of 55 to 200 on 32 cores**
+during these measurements. Each pair of builds ran at the same time or alternately, once unless two figures are given, and printed the same figures and counters.
+
+| Processor s, one worker | Whole run | Warm-up | The air |
+|---|---|---|---|
+| `wifi-small`, 10 s of full load and 3 s of drain | 15.1 | 2.3, for 12.2 s | 4.2 |
+| `wifi`, 3 s of full load and 1 s of drain | 78.6 | 47.4, for 15 s | 42.3 |
+| `wifi`, 4 s of full load, with a throwaway node that spreads the access radios over 11 channels, monitors and uses the third radio | 44.9 | 13.3, for 15 s | 9.6 |
+
+The warm-up is the largest fixed cost, and a protocol that uses all channels removes most of it, because a signal then has fewer listeners. In the last row X25519 takes 8%, garbage collection 4%,
+and the trace, keys and reference scans 2 s together. The guess that start-up or the collector mattered was wrong: `GOGC=400` saved 3% on `wifi-small`.
+
+| Change | Gain |
+|---|---|
+| Idle workers poll for 20 µs instead of 200 | `wifi-small --duration 5s --set drain_s=0` with four workers: 12.1 and 10.9 s before, 8.9 and 8.8 s after, and no more wall time. Without any polling, 8.5 s. The cost in wall time on an idle host was not measured |
+| The two loops over a signal's listeners have no call and no unpredictable branch; a second loop serves the listeners that react | `wifi --duration 1s --set drain_s=0`: 57.9 s before and 54.1 s after, of which the air took 32.6 and 29.4 s |
+| The fields of a station that other stations' frames read fill two cache lines instead of four | None: 27.5 s of air with and without it. Removed |
+| Keeping the upper levels of each path's shadowing | Not built. All gains together take 11% on one channel, but 3% on eleven |
+| Building without `default.pgo` | The run takes the same time (14.9 against 15.1 s) |
+
+**The build costs more than a small run.** After a change in `net/link`, `go build ./cmd/swarmnet` took 41 to 64 processor seconds. This takes 22, because it leaves out field mode and the real processes:
+
+```sh
+GOGC=400 go build -pgo=off -ldflags='-s -w' -o simulate cmd/swarmnet/{main,simulate,scenario_flags}.go
+```
+
+The same throwaway node changed channels, overheard, sent on the third radio and met a radar under `simulate` and `bench`. Both gave 3 radar notices on access radios and 4 on third radios,
+and overheard 15,796 and 14,561 packets.

@@ -6,8 +6,9 @@ import (
 	"time"
 )
 
-// spinDuration is how long an idle worker polls before it sleeps. Waking a thread takes a large part of a simulator's tick.
-const spinDuration = 200 * time.Microsecond
+// spinDuration is how long an idle worker polls before it sleeps. It is about the cost of waking a thread.
+// Ten times as long added a third to the processor time of a Wi-Fi run (journal/simulator-speed.md).
+const spinDuration = 20 * time.Microsecond
 
 // Pool is Run for short loops that repeat. Its goroutines persist, and an index tends to stay with one of them, and
 // so in one core's cache. One goroutine at a time may call its methods.

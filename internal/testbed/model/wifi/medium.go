@@ -43,6 +43,7 @@ type Medium struct {
 	freePackets []*packet
 	record      Record // scratch
 	scratch     []byte
+	positions   []int32 // scratch, with an element for each node
 }
 
 // NewMedium returns the air of the channel at channelIndex of the scenario's profile. emit receives the records
@@ -53,7 +54,7 @@ func NewMedium(model *channel.Model, channelIndex int, emit func(*Record)) *Medi
 		channel: tuned, environment: environment, emit: emit, levels: newLevels(tuned.Band),
 		random:   rand.New(rand.NewPCG(noise.DeriveKey(model.Trace.Seed, noise.StreamAir, uint64(channelIndex)), 0)),
 		stations: make([]*station, len(environment.ids)), listeners: make([]listener, len(environment.ids)),
-		histories: make([][]energySample, len(environment.ids)),
+		histories: make([][]energySample, len(environment.ids)), positions: make([]int32, len(environment.ids)),
 	}
 }
 

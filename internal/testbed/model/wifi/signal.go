@@ -134,11 +134,38 @@ func (s *station) startSignal(sent frame) {
 
 	subchannels := s.channel.GetSubchannels(int(s.Number), sent.widthMHz)
 	power := float32(s.levels.perMilliwatt * hardware.ToRatio(s.PowerDBm) / float64(bits.OnesCount8(subchannels)))
-	// The stride varies, so that the fading at two receivers has no fixed relation.
-	key := s.random.Uint64()
-	fadingIndex, fadingStride := uint32(key), uint32(key>>32)|1
 	x.levels = slices.Grow(x.levels[:0], len(x.paths))[:len(x.paths)]
-	listeners, loud, levels := s.listeners, s.levels.loud, x.levels
+	for _, position := range s.addEnergy(x, power, subchannels, s.random.Uint64()) {
+		index, received := x.paths[position].index, x.levels[position]
+		l := &s.listeners[index]
+		if l.watchCount > 0 {
+			s.recordEnergy(index)
+		}
+		if others := l.energy - received + noiseLevel; received > others && float64(received) >= minPreambleSINR*float64(others) {
+			s.stations[index].decodePreamble(s, received)
+		}
+		if l.energy >= s.levels.loud && !l.isLoud {
+			s.stations[index].senseCarrier(s)
+			l.isLoud = true
+		}
+	}
+}
+
+// toInt returns 1 if condition holds, and otherwise 0. It compiles without a branch.
+func toInt(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
+}
+
+// addEnergy adds the signal x to its listeners, and returns the positions in x.paths of those that may react to it. The result
+// is valid until the next call of addEnergy or removeEnergy. Both loops are the simulator's hottest, so they have no
+// call and no unpredictable branch.
+func (m *Medium) addEnergy(x *signal, power float32, subchannels uint8, fadingKey uint64) []int32 {
+	// The stride varies, so that the fading at two receivers has no fixed relation.
+	fadingIndex, fadingStride := uint32(fadingKey), uint32(fadingKey>>32)|1
+	listeners, loud, levels, positions, count := m.listeners, m.levels.loud, x.levels[:len(x.paths)], m.positions, 0
 	for position, p := range x.paths {
 		l := &listeners[p.index]
 		if l.subchannels&subchannels == 0 {
@@ -146,21 +173,24 @@ func (s *station) startSignal(sent frame) {
 			continue
 		}
 		fadingIndex += fadingStride
-		received, others := level(power*p.gain*fadingTable[fadingIndex%fadingTableLength]), l.energy+noiseLevel
-		levels[position] = received
-		l.energy += received
-		l.peak = max(l.peak, l.energy)
-		if l.watchCount > 0 {
-			s.recordEnergy(p.index)
-		}
-		if received > others && float64(received) >= minPreambleSINR*float64(others) {
-			s.stations[p.index].decodePreamble(s, received)
-		}
-		if l.energy >= loud && !l.isLoud {
-			s.stations[p.index].senseCarrier(s)
-			l.isLoud = true
-		}
+		received, others := level(power*p.gain*fadingTable[fadingIndex%fadingTableLength]), l.energy
+		energy := others + received
+		levels[position], l.energy, l.peak, positions[count] = received, energy, max(l.peak, energy), int32(position)
+		count += toInt(l.watchCount > 0) | toInt(received > others+noiseLevel) | toInt(energy >= loud)&^toInt(l.isLoud)
 	}
+	return positions[:count]
+}
+
+// removeEnergy is the inverse of addEnergy.
+func (m *Medium) removeEnergy(x *signal) []int32 {
+	listeners, loud, levels, positions, count := m.listeners, m.levels.loud, x.levels[:len(x.paths)], m.positions, 0
+	for position, p := range x.paths {
+		l := &listeners[p.index]
+		energy := l.energy - levels[position]
+		l.energy, positions[count] = energy, int32(position)
+		count += toInt(l.watchCount > 0) | toInt(l.isLoud)&toInt(energy < loud)
+	}
+	return positions[:count]
 }
 
 // decodePreamble starts the reception of the signal of sender.
@@ -223,15 +253,15 @@ func (s *station) endSignal() {
 			}
 		}
 	}
-	listeners, loud, levels := s.listeners, s.levels.loud, x.levels[:len(x.paths)]
-	for position, p := range x.paths {
-		l := &listeners[p.index]
-		l.energy -= levels[position]
+	loud := s.levels.loud
+	for _, position := range s.removeEnergy(x) {
+		index := x.paths[position].index
+		l := &s.listeners[index]
 		if l.watchCount > 0 {
-			s.recordEnergy(p.index)
+			s.recordEnergy(index)
 		}
 		if l.isLoud && l.energy < loud {
-			s.stations[p.index].senseSilence()
+			s.stations[index].senseSilence()
 		}
 	}
 	s.addOwnEnergy(-ownLevel)
