@@ -53,9 +53,10 @@ func newIndexSource(contents *indexContents) *indexSource {
 	return source
 }
 
-// readBlock returns the references of block, errDamagedBlock or files.ErrUnreadable.
-func readBlock(file io.ReaderAt, block reference) ([]reference, error) {
-	data := make([]byte, block.sizeBytes)
+// readVerified returns the bytes of block without their checksum, errDamagedBlock or files.ErrUnreadable. It uses buffer
+// if that is large enough.
+func readVerified(file io.ReaderAt, block reference, buffer []byte) ([]byte, error) {
+	data := slices.Grow(buffer[:0], int(block.sizeBytes))[:block.sizeBytes]
 	err := files.ReadPadded(file, data, int64(block.address))
 	if err != nil {
 		return nil, err
@@ -64,20 +65,53 @@ func readBlock(file io.ReaderAt, block reference) ([]reference, error) {
 	if end <= 0 || files.UpdateChecksum(0, data[:end]) != binary.LittleEndian.Uint32(data[end:]) {
 		return nil, errDamagedBlock
 	}
-	// The keys share one allocation.
-	text, references, offset := string(data[:end]), make([]reference, 0, end/24), 0
-	readUint := func() uint64 {
-		value, length := binary.Uvarint(data[offset:])
-		offset += length
-		return value
+	return data[:end], nil
+}
+
+// decodeReference returns the fields of the reference at offset in a verified block, and the offset of the next one.
+func decodeReference(data []byte, offset int) (keyStart, keyEnd int, at address, sizeBytes int64, nextOffset int) {
+	keyLength, length := binary.Uvarint(data[offset:])
+	keyStart = offset + length
+	keyEnd = keyStart + int(keyLength)
+	rawAddress, addressLength := binary.Uvarint(data[keyEnd:])
+	rawSize, sizeLength := binary.Uvarint(data[keyEnd+addressLength:])
+	return keyStart, keyEnd, address(rawAddress), int64(rawSize), keyEnd + addressLength + sizeLength
+}
+
+// readBlock returns the references of block, errDamagedBlock or files.ErrUnreadable.
+func readBlock(file io.ReaderAt, block reference) ([]reference, error) {
+	data, err := readVerified(file, block, nil)
+	if err != nil {
+		return nil, err
 	}
-	for offset < end {
-		keyLength := int(readUint())
-		key := text[offset : offset+keyLength]
-		offset += keyLength
-		references = append(references, reference{key, address(readUint()), int64(readUint())})
+	text, references := string(data), make([]reference, 0, len(data)/24) // The keys share one allocation.
+	for offset := 0; offset < len(data); {
+		keyStart, keyEnd, at, sizeBytes, nextOffset := decodeReference(data, offset)
+		references, offset = append(references, reference{text[keyStart:keyEnd], at, sizeBytes}), nextOffset
 	}
 	return references, nil
+}
+
+var lookupBuffers = sync.Pool{New: func() any { return new([2 * indexBlockBytes]byte) }}
+
+// findReference searches the one block that may have key. It allocates nothing, because each new event of the mission log
+// looks up several absent keys in every index.
+func (c *indexContents) findReference(key string) (_ reference, isFound bool, _ error) {
+	blockIndex := findFloor(c.blocks, key)
+	if blockIndex < 0 {
+		return reference{}, false, nil
+	}
+	buffer := lookupBuffers.Get().(*[2 * indexBlockBytes]byte)
+	defer lookupBuffers.Put(buffer)
+	data, err := readVerified(c.reader, c.blocks[blockIndex], buffer[:])
+	for offset := 0; offset < len(data); {
+		keyStart, keyEnd, at, sizeBytes, nextOffset := decodeReference(data, offset)
+		if string(data[keyStart:keyEnd]) >= key {
+			return reference{key, at, sizeBytes}, string(data[keyStart:keyEnd]) == key, nil
+		}
+		offset = nextOffset
+	}
+	return reference{}, false, err
 }
 
 // indexWriter encodes references, which must be added in key order.

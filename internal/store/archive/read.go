@@ -144,14 +144,33 @@ func (a *Archive) HasIntactRecord(key string) (bool, error) {
 func (a *Archive) findRecord(key string) (found entry.Entry, isIntact bool, err error) {
 	found = entry.Entry{Key: key, Kind: entry.Deletion}
 	err = a.runRead(func() error {
-		// A descending cursor never reads a second block to find that a key is absent.
-		live, index, err := a.findLive(a.newCursors(a.current.indexes, true), key)
-		if index != nil {
-			found, isIntact, err = a.readRecord(live)
+		for position := len(a.current.indexes) - 1; position >= 0; position-- {
+			candidate, isFound, err := a.searchIndex(&a.current.indexes[position], key)
+			if err != nil {
+				return err
+			}
+			if isFound && a.current.isLive(candidate.address) {
+				found, isIntact, err = a.readRecord(candidate)
+				return err
+			}
 		}
-		return err
+		return nil
 	})
 	return found, isIntact, err
+}
+
+// searchIndex is indexContents.findReference, and rebuilds a damaged index.
+func (a *Archive) searchIndex(index *indexFile, key string) (_ reference, isFound bool, _ error) {
+	for {
+		contents := index.source.contents.Load()
+		candidate, isFound, err := contents.findReference(key)
+		if err == nil {
+			return candidate, isFound, nil
+		}
+		if err := a.rebuildIndex(index, contents); err != nil {
+			return reference{}, false, err
+		}
+	}
 }
 
 // ReadBatch returns the records from start on, inclusively, for as long as accept returns true for their key
