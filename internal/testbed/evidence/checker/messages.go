@@ -39,6 +39,16 @@ func (c *checker) checkMessage(sent *history.Message) {
 	}
 }
 
+// checkRepeats requires that each repeat names a mayday from its sender to its recipient. It does not replace the mayday's own delivery.
+func (c *checker) checkRepeats() {
+	for _, repeat := range c.index.Repeats {
+		original := c.index.FindMessage(repeat.RepeatOf)
+		if original == nil || !original.IsMayday || original.Sender != repeat.Sender || !slices.Contains(original.Recipients, repeat.Handheld) {
+			c.addViolation(P3, "%s repeats %s, which is no mayday from %s to %s", repeat.Message, repeat.RepeatOf, repeat.Sender, repeat.Handheld)
+		}
+	}
+}
+
 // stream identifies a sequence of messages that must arrive in send order. A sender that loses its disk
 // starts new streams, because it cannot remember its last send.
 type stream struct {
@@ -49,6 +59,7 @@ type stream struct {
 // checkInboxes requires that each message arrives once per disk of its recipient, and that first arrivals without a flag follow the
 // send order, also across the loss of that disk. An early message arrives a second time, to take its place in that order.
 func (c *checker) checkInboxes() {
+	c.checkRepeats()
 	latestByStream := map[stream]*history.Message{}
 	for _, delivery := range c.index.Deliveries {
 		sent, recipient, previous := delivery.Message, delivery.Recipient, delivery.Previous

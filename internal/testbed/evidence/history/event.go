@@ -71,6 +71,7 @@ type Event struct {
 	Cursor     uint64        `json:"cursor,omitempty"`    // index of a delivered message in the inbox
 	Flag       string        `json:"flag,omitempty"`      // of a delivery beside the ordered list
 	WasEarly   bool          `json:"was_early,omitempty"` // of the delivery with which an early one joins the list
+	RepeatOf   string        `json:"repeat_of,omitempty"` // the mayday that a delivery beside the list repeats
 
 	Attachment string `json:"attachment,omitempty"`
 	// Attachments holds the thumbnail and the crops of a submitted report. Its SizeBytes includes them.

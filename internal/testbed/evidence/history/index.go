@@ -161,6 +161,7 @@ type Index struct {
 	Jobs       []*Job      // in order of first mention
 	Messages   []*Message  // in order of first mention
 	Deliveries []*Delivery // the deliveries of one recipient are in inbox order
+	Repeats    []Event     // the deliveries that have Event.RepeatOf, which are not among Deliveries
 	Rejections []Event
 	Faults     []Event       // in time order
 	Exclusions []AuditRecord // of drones that have found themselves faulty
@@ -195,6 +196,10 @@ func (x *Index) addWellFormed(event Event) bool {
 	}
 	if !event.Handheld.IsHandheld() {
 		return false
+	}
+	if event.Kind == MessageDelivered && event.RepeatOf != "" {
+		x.Repeats = append(x.Repeats, event)
+		return true
 	}
 	switch event.Kind {
 	case JobSubmitted, JobAccepted, JobFinished:
@@ -271,6 +276,9 @@ func (x *Index) addMessageEvent(event Event) bool {
 	}
 	return true
 }
+
+// FindMessage returns nil if no event names the message id.
+func (x *Index) FindMessage(id string) *Message { return x.messageByID[id] }
 
 func (x *Index) getAttachment(id string) *Attachment {
 	if x.attachmentByID[id] == nil {

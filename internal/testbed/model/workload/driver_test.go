@@ -246,3 +246,13 @@ func TestHistoryLeavesOutInternalMessages(t *testing.T) {
 	require.Len(t, handheld.events, 1)
 	require.Equal(t, uint64(1), handheld.events[0].Cursor)
 }
+
+func TestRepeatOfAMaydayNamesItsOriginal(t *testing.T) {
+	handheld := &fakeHandheld{}
+	driver := handheld.startDriver(t)
+	for _, isRepeat := range []bool{true, false} {
+		driver.ObserveDelivery(message.Delivery{Content: message.Content{IsRepeat: isRepeat, Body: []byte(`{"repeat_of":"m-h1-1-1"}`)}})
+	}
+	assert.Equal(t, "m-h1-1-1", handheld.events[0].RepeatOf)
+	assert.Empty(t, handheld.events[1].RepeatOf)
+}

@@ -58,6 +58,15 @@ func (d *Driver) sendMayday(operation Operation) {
 
 func isMayday(request message.Request) bool { return request.ContentType == client.ContentTypeMayday }
 
+// getRepeatedID returns the ID of the mayday of which delivery is a repeat, or "".
+func getRepeatedID(delivery message.Delivery) string {
+	var mayday client.Mayday
+	if !delivery.IsRepeat || json.Unmarshal(delivery.Body, &mayday) != nil {
+		return ""
+	}
+	return mayday.RepeatOf
+}
+
 // getIdempotencyKey returns a key like that of package client.
 func getIdempotencyKey(operation Operation) string {
 	return fmt.Sprintf("%012x-%016x", operation.At.Microseconds(), operation.Seed)
