@@ -26,7 +26,7 @@ in the slowest, 713,306 deliveries were missing at the end of the drain.
 
 The runs took 1,870 to 2,480 processor seconds, against 650 without maydays. That is at least 1 ms for each of 1.25 million deliveries, where a signature takes 0.1 ms. The guess that signatures were the limit was therefore wrong, or incomplete.
 A handheld with its own processor would spend 5% of a core, and the simulator, which gives each one that, meets the targets. Not yet known: where the rest goes, and whether it grows with the number of open maydays.
-A profile of one handheld process comes first. Only then is a run on several hosts worth its cost.
+A profile of one handheld process comes first. Only then is a run on several hosts worth its cost. That profile is in [a later entry](mass-mayday-on-real-processes.md).
 
 ## Size
 

@@ -128,7 +128,7 @@ func (l *Log) serveQueue(peer mesh.NodeID, queue *ordered.Map[*entry, recordFlag
 		case e.isDeleted:
 		case peer.IsHandheld() && e.pending.Has(peer):
 			l.environment.Counters["all_hands_deliveries"]++
-			flags |= selectFlag(l.IsDelivered(e.Predecessor, peer), flagPredecessorDelivered)
+			flags |= selectFlag(l.IsDelivered(e.Predecessor, peer), flagPredecessorDelivered) | selectFlag(e.isUrgent(), flagUrgent)
 			backlogBytes += l.sendRecord(peer, class, &record{kind: kindDelivery, flags: flags, Entry: e.Entry, age: l.getAge(e)})
 		case peer.IsDrone() && (flags != 0 || !slices.Contains(e.covered, peer)):
 			if !hasHeader {

@@ -56,6 +56,7 @@ type Endpoint struct {
 	batcher    batcher
 	flushTimer timer.Timer
 	publisher
+	urgentIntake, ordinaryIntake *intake
 }
 
 // NewEndpoint returns an Endpoint. Its owner passes the datagrams of mesh.ProtocolAllHands to HandleDatagram.
@@ -64,6 +65,7 @@ func NewEndpoint(config EndpointConfig) *Endpoint {
 	e.flushTimer.Fire, e.publishTimer.Fire, e.partitionTimer.Fire = e.batcher.flushBatches, e.sendDue, e.checkPartitions
 	now := config.Environment.Clock.Now()
 	e.nextPollAt, e.paidUntil = now, [priorityCount]time.Duration{now, now, now}
+	e.urgentIntake, e.ordinaryIntake = newIntake(e, true), newIntake(e, false)
 	return e
 }
 
@@ -80,6 +82,13 @@ func (e *Endpoint) Acknowledge(drone mesh.NodeID, id ID) {
 	e.sendRecord(drone, mesh.ClassMessage, &record{kind: kindReceipt, Entry: Entry{ID: id}}, receiptDelay)
 }
 
+func (e *Endpoint) selectIntake(r *record) *intake {
+	if r.flags.has(flagUrgent) {
+		return e.urgentIntake
+	}
+	return e.ordinaryIntake
+}
+
 // HandleDatagram is a mesh.Handler.
 func (e *Endpoint) HandleDatagram(origin mesh.Peer, payload []byte) {
 	drone := origin.ID
@@ -88,11 +97,9 @@ func (e *Endpoint) HandleDatagram(origin mesh.Peer, payload []byte) {
 		case !drone.IsDrone():
 			return false
 		case r.kind == kindDelivery:
-			e.config.Inbox.HandleDelivery(drone, Delivery{r.Data, r.age, r.flags.has(flagPredecessorDelivered)})
+			e.selectIntake(r).handleDelivery(drone, Delivery{r.Data, r.age, r.flags.has(flagPredecessorDelivered)})
 		case r.kind == kindOffer:
-			if e.config.Inbox.HandleOffer(drone, r.ID, r.flags.has(flagUrgent)) {
-				e.sendRecord(drone, mesh.ClassRepair, &record{kind: kindRequest, Entry: r.Entry}, 0)
-			}
+			e.selectIntake(r).handleOffer(drone, r.ID)
 		case r.kind == kindState:
 			e.handleState(drone, r)
 		case r.kind == kindThirdCopy:

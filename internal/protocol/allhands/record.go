@@ -41,7 +41,7 @@ const (
 	flagUnknown
 	// flagPredecessorDelivered on kindDelivery means that the recipient has sent a receipt for Entry.Predecessor.
 	flagPredecessorDelivered
-	// flagUrgent on kindOffer marks an urgent entry.
+	// flagUrgent on kindOffer and kindDelivery marks an urgent entry.
 	flagUrgent
 )
 
