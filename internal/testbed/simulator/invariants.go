@@ -88,7 +88,7 @@ func (s *Swarm) CheckSafety() []string {
 // promises P1 to P3 it requires that the stores empty, and that no accepted allow_late job fails unless
 // four of its executions ended with their drones.
 func (s *Swarm) CheckCompletion() []string {
-	if s.Settle(scenario.DrainLimit) || s.hasRecoveringJob() && s.Settle(scenario.DrainLimit) || s.hasJustEndedSilence() && s.Settle(RepairLimit) {
+	if s.Settle(scenario.DrainLimit) || s.hasRecoveringJob() && s.Settle(scenario.DrainLimit) || s.awaitsOnlyUnknownReceipts() && s.Settle(RepairLimit) {
 		s.checkStoresAreEmpty()
 	} else {
 		s.reportOpenWork()
@@ -119,13 +119,33 @@ func (s *Swarm) hasRecoveringJob() bool {
 	return false
 }
 
-// hasJustEndedSilence reports whether a job has become unknown so recently that its drones may lack the receipt.
-func (s *Swarm) hasJustEndedSilence() bool {
-	return slices.ContainsFunc(s.Index.Jobs, func(record *history.Job) bool {
-		return slices.ContainsFunc(record.Outcomes, func(outcome history.Event) bool {
+// awaitsOnlyUnknownReceipts reports whether all open work consists of the copies of jobs that have become unknown so
+// recently that their drones may lack the receipt, and of those jobs' recovered results.
+func (s *Swarm) awaitsOnlyUnknownReceipts() bool {
+	openCount, copyCount := s.countOpenWork()
+	for _, record := range s.Index.Jobs {
+		if slices.ContainsFunc(record.Outcomes, func(outcome history.Event) bool {
 			return outcome.Status == job.Unknown && outcome.Time.Duration() > s.Now()-RepairLimit
-		})
-	})
+		}) {
+			copyCount -= s.countJobCopies(record.ID)
+		}
+	}
+	return openCount == 0 && copyCount <= 0
+}
+
+// countJobCopies counts the stored copies of the job id and of its corrections on the live drones.
+func (s *Swarm) countJobCopies(id string) int {
+	copyCount := len(s.FindCopies(id))
+	for _, current := range s.drones {
+		if !current.machine.process.IsDead() {
+			for _, err := range current.machine.log.Read(store.KeyRange{Prefix: copyKeyPrefix + id + "/", IsResidentOnly: true}) {
+				if err == nil {
+					copyCount++
+				}
+			}
+		}
+	}
+	return copyCount
 }
 
 // checkInboxesAreDistinct finds the repeat of a message that a stale disk still had, which the history
