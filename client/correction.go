@@ -8,6 +8,7 @@ type CorrectionState string
 // The states of a Correction.
 const (
 	CorrectionDoubted   CorrectionState = "doubted"   // one of the drones that computed the result has since proved faulty
+	CorrectionRecovered CorrectionState = "recovered" // the job ended as JobUnknown, and a drone still had an unverified result
 	CorrectionDisputed  CorrectionState = "disputed"  // another drone computed another result, and no third scan has decided
 	CorrectionCorrected CorrectionState = "corrected" // two drones agree on another result
 )

@@ -82,7 +82,8 @@ type Job struct {
 	Result  json.RawMessage `json:"result,omitempty"`
 	Output  []byte          `json:"output,omitempty"`
 	Finding Finding         `json:"finding,omitempty"` // set if the result is a scan
-	// Correction is nil unless the drones have since found the result wrong or doubtful. Finding and GetScan then follow it.
+	// Correction is nil unless the drones have since found the result wrong or doubtful, or still had one for an unknown job.
+	// Finding and GetScan then follow it.
 	Correction        *Correction `json:"correction,omitempty"`
 	IsReportWithdrawn bool        `json:"report_withdrawn,omitempty"`
 	// ReportMessageID names the message that carries the job's survivor report, once it is in the outbox.

@@ -47,6 +47,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [An uncertainty that covers unverified inputs](unverified-positions.md)
 - [Scans are identified by content](scan-identity.md)
 - [No single processor is trusted](untrusted-processors.md)
+- [Corrections are items in custody](correction-custody.md)
 
 ## Network
 

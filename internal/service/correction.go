@@ -11,10 +11,11 @@ import (
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 )
 
-// Correction is what the drones have found out against a job's committed result, which stays in the ledger.
+// Correction is what the drones have found out against a job's committed result, or the result that they had for a job
+// that ended as job.Unknown. The outcome stays in the ledger.
 type Correction struct {
 	State job.CorrectionState `json:"state"`
-	Drone mesh.NodeID         `json:"drone"` // that sent it
+	Drone mesh.NodeID         `json:"drone"` // that made it
 	// Output, unless nil, is the result to go by. That of an undecided dispute is kept only if it has more
 	// detections, because a miss costs more than a false alarm.
 	Output []byte `json:"output,omitempty"`
@@ -49,20 +50,31 @@ func (j Job) getReportKey() string {
 func (r *Reporter) handleCorrection(final job.Status, received job.Correction, confirm func()) {
 	parseResult, jobs := r.service.config.Imaging.ParseResult, r.handheld.Jobs
 	committed, _ := parseResult(final.Kind, final.Output) // an output that is no scan has no detections
-	correction := &Correction{State: received.State, Drone: received.Drone}
 	var corrected executor.Result
 	if received.Output != nil {
 		corrected, _ = parseResult(final.Kind, received.Output)
 	}
-	if received.State == job.Corrected || len(corrected.Detections) > len(committed.Detections) {
-		correction.Output = received.Output
-	}
 	var isPostponed, isRevised bool
 	jobs.updateNote(final.ID, func(note *Note) {
-		if note.Correction != nil && note.Correction.State >= correction.State {
+		correction := &Correction{State: received.State, Drone: received.Drone}
+		bestOutput := final.Output
+		if earlier := note.Correction; earlier != nil {
+			if earlier.State == job.Corrected {
+				return
+			}
+			correction.State, correction.Output = max(earlier.State, received.State), earlier.Output
+			if earlier.Output != nil {
+				bestOutput = earlier.Output
+			}
+		}
+		best, _ := parseResult(final.Kind, bestOutput)
+		isAdopted := received.State == job.Corrected || len(corrected.Detections) > len(best.Detections) || bestOutput == nil && received.Output != nil
+		if isAdopted {
+			correction.Output = received.Output
+		} else if note.Correction != nil && note.Correction.State >= received.State {
 			return
 		}
-		needsReport := correction.Output != nil && corrected.Verdict == executor.VerdictPeopleFound && newJob(final, encodeRecord(note)).ShouldReport &&
+		needsReport := isAdopted && corrected.Verdict == executor.VerdictPeopleFound && newJob(final, encodeRecord(note)).ShouldReport &&
 			!note.IsReportWithdrawn && !bytes.Equal(note.RevisedOutput, correction.Output)
 		// A note follows one report at a time, so the next waits until a command post has the earlier one.
 		isPostponed = needsReport && jobs.dueKeys[final.IdempotencyKey] && !isRevised
@@ -83,10 +95,16 @@ func (r *Reporter) handleCorrection(final job.Status, received job.Correction, c
 		if isRevised {
 			r.reportOutcome(final)
 		}
-		r.handheld.withdrawGround(final.ID, committed, func(err error) {
+		finish := func(err error) {
 			if !isPostponed && (err == nil || errors.Is(err, message.ErrKeyConflict)) {
 				confirm()
 			}
-		})
+		}
+		// A rollback may have erased the committed result whose ground a command post has.
+		if len(committed.Footprints) > 0 || final.State != job.Succeeded && received.State != job.Recovered {
+			r.handheld.withdrawGround(final.ID, finish)
+		} else {
+			finish(nil)
+		}
 	})
 }

@@ -173,3 +173,35 @@ func TestDoubtedScanWithdrawsItsGroundOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestPeopleInTheRecoveredResultOfAnUnknownJobAreReportedOnce(t *testing.T) {
+	t.Parallel()
+	swarm, jobs := startCorrectedSwarm(t, func(*service.Member) {})
+	swarm.SetCoverage(inprocess.Alpha1, false)
+	var final client.Job
+	require.Eventually(t, func() bool { // a busy host may answer 429
+		var err error
+		final, err = swarm.Connect(inprocess.Alpha1).RunJob(t.Context(), client.JobRequest{Input: sampledata.PersonImage})
+		return err == nil
+	}, inprocess.Timeout, 10*time.Millisecond)
+	require.Equal(t, client.JobRefused, final.State) // it stands for an unknown job, which takes 60 s
+	swarm.SetCoverage(inprocess.Alpha1, true)
+	makeUnknown, emptyOutput := func(status *job.Status) { status.State = job.Unknown }, []byte(`{"verdict":"nobody_found","detections":[]}`)
+
+	jobs.sendCorrection(t, swarm, final.ID, job.Correction{State: job.Recovered, Output: emptyOutput}, makeUnknown)
+	assert.Equal(t, []string{final.ID}, listJobIDs(t, swarm, client.FindingNotScanned), "an unverified result clears no image")
+
+	output, err := executor.Execute(t.Context(), executor.KindPerson, sampledata.PersonImage)
+	require.NoError(t, err)
+	for _, correction := range []job.Correction{{State: job.Recovered, Output: output}, {State: job.Recovered, Output: output}, {State: job.Doubted}, {State: job.Recovered, Output: emptyOutput}} {
+		jobs.sendCorrection(t, swarm, final.ID, correction, makeUnknown)
+		swarm.Restart()
+	}
+	recovered := waitForJob(t, swarm, final.ID, func(current client.Job) bool { return current.Report != nil && current.Report.CommandPostHasSummary })
+	assert.Equal(t, []any{client.FindingPeople, client.CorrectionRecovered}, []any{recovered.Finding, recovered.Correction.State})
+	assert.Empty(t, recovered.Result)
+	assert.JSONEq(t, string(output), string(recovered.Correction.Result))
+	reports := listReports(t, swarm, inprocess.CommandPost)
+	require.Len(t, reports, 1)
+	assert.Contains(t, reports[0].Warnings[0], "recovered scan")
+}

@@ -99,11 +99,7 @@ func (h *Handheld) sendCoverage(coverage client.Coverage, idempotencyKey string,
 
 // withdrawGround tells the command posts that the footprints of the result of job id do not count as searched. It calls
 // done once that is on the handheld's disk.
-func (h *Handheld) withdrawGround(id job.ID, result executor.Result, done func(error)) {
-	if len(result.Footprints) == 0 {
-		done(nil)
-		return
-	}
+func (h *Handheld) withdrawGround(id job.ID, done func(error)) {
 	coverage := client.Coverage{Scans: []client.CoveredScan{}, WithdrawnJobIDs: []string{id.String()}}
 	h.sendCoverage(coverage, groundWithdrawalKeyPrefix+id.String(), func(sent SendResult) { done(sent.Err) })
 }

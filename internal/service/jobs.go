@@ -250,7 +250,7 @@ func (u User) isSelected(query client.JobQuery, status job.Status, isAddedToBatc
 
 // GetScan returns the job's result or its correction, or false if it has none or that is no scan.
 func (j Job) GetScan() (executor.Result, bool) {
-	if j.State != job.Succeeded {
+	if j.State != job.Succeeded && j.Correction == nil {
 		return executor.Result{}, false
 	}
 	result, err := executor.ParseResult(j.Kind, j.GetBestOutput())

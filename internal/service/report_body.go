@@ -12,6 +12,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/compute/thermal"
 	"github.com/vuhara/swarmnet/internal/protocol/attachment"
+	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 )
 
@@ -150,7 +151,9 @@ func (b reportBuilder) describeResult() client.SurvivorReport {
 		DetectionCount: len(b.result.Detections), Confidence: b.result.Detections[0].Confidence, CapturedAt: b.result.CapturedAt,
 		CameraTime: b.result.CameraTime, ImageDigest: b.final.GetImageDigest(),
 	}
-	if b.final.ReportRevision > 0 {
+	if b.final.State != job.Succeeded {
+		report.Warnings = []string{"recovered scan: the handheld had lost the outcome of this image, and may have reported it before"}
+	} else if b.final.ReportRevision > 0 {
 		report.Warnings = []string{"corrected scan: the drones gave different results for this image"}
 	}
 	warningBytes := 0

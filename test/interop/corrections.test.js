@@ -21,4 +21,7 @@ test("replaces a scan without people by its correction", async () => {
   changes = { finding: "people", correction: { state: "corrected", drone: "d2", result } };
   await expectText(page, "Corrected: the first result for this image was wrong.");
   await expectText(page, "1 possible survivor");
+  changes = { state: "unknown", result: undefined, finding: "people", correction: { state: "recovered", drone: "d2", result } };
+  await expectText(page, "A drone still had this result.");
+  await expectText(page, "1 possible survivor");
 });

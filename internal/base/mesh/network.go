@@ -40,6 +40,7 @@ const (
 	ProtocolDuplicate
 	ProtocolMissionLog
 	ProtocolAllHands
+	ProtocolCorrection // only marks custody items; their datagrams use ProtocolJob
 	ProtocolCount
 )
 

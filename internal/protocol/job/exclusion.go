@@ -26,7 +26,6 @@ type verifier struct {
 	knownScans
 	repeatTable
 	disputeTable
-	corrections correctionOutbox
 }
 
 // knownScans is the state of the scans of the known image.
@@ -43,9 +42,8 @@ func newVerifier(s *scheduler) *verifier {
 		return nil
 	}
 	s.buildID = runner.GetBuildID()
-	v := &verifier{scheduler: s, runner: runner, corrections: correctionOutbox{taskTable: s.taskTable}}
+	v := &verifier{scheduler: s, runner: runner}
 	v.knownScanAt = s.getNow() + knownScanInterval
-	v.corrections.recoverCorrections()
 	if cause, err := s.config.Store.Get(exclusionKey); err == nil {
 		v.setExclusion(string(cause))
 	}
@@ -59,7 +57,6 @@ func (v *verifier) advance(now time.Duration) {
 	}
 	v.advanceDisputes(now)
 	v.advanceRepeats(now)
-	v.corrections.sendCorrections(now)
 }
 
 // startKnownScan outranks every job, so that a saturated drone is tested too.

@@ -44,10 +44,11 @@ type execution struct {
 // scheduler opens and closes a drone's executions.
 type scheduler struct {
 	*reporter
-	crashes    crashLog
-	isDraining bool
-	doneWork   time.Duration // since the last call of collectWork
-	verifier   *verifier     // nil unless the Runner is a VerifiableRunner
+	crashes     crashLog
+	corrections correctionOutbox
+	isDraining  bool
+	doneWork    time.Duration // since the last call of collectWork
+	verifier    *verifier     // nil unless the Runner is a VerifiableRunner
 }
 
 // feedInputs passes the bytes that have arrived to the open executions.

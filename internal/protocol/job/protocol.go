@@ -34,7 +34,7 @@ const (
 	typeScanAnswer        // drone to neighbor: the output of a third scan, or nothing
 	typeVerdict           // drone to the job's other drones: its build ID, the digest of its output, which a third scan has confirmed, and its parts
 	typeCorrection        // drone: a Correction
-	typeCorrectionReceipt // requester: the CorrectionState that it has stored
+	typeCorrectionReceipt // requester: the state and the drone of a Correction that it has stored
 )
 
 func (id ID) appendTo(buffer wire.Buffer) wire.Buffer {

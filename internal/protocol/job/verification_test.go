@@ -202,7 +202,7 @@ func TestCorrectionOutlastsAnAbsentRequesterAndARestart(t *testing.T) {
 	s.Run(time.Minute)
 	assert.Equal(t, Corrected, s.corrections[status.ID].State)
 	for id, drone := range s.drones {
-		assert.Zero(t, drone.worker.scheduler.verifier.corrections.unconfirmed.Len(), id)
+		assert.Zero(t, drone.worker.scheduler.corrections.unconfirmed.Len(), id)
 	}
 }
 

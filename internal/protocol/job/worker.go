@@ -55,10 +55,12 @@ func NewWorker(config WorkerConfig) *Worker {
 		taskTable: table, bidder: &bidder{loadMeter: &loadMeter{taskTable: table}}, reporter: &reporter{table},
 		tombstones: tombstones{store: config.Store, capacityBytes: maxTombstoneBytes},
 	}
-	w.scheduler = &scheduler{reporter: w.reporter, crashes: crashLog{store: config.Store}}
+	w.scheduler = &scheduler{reporter: w.reporter, crashes: crashLog{store: config.Store}, corrections: correctionOutbox{taskTable: table}}
 	w.leases = &leaseKeeper{scheduler: w.scheduler}
 	config.Network.Handle(mesh.ProtocolJob, w.handleDatagram)
 	config.Custody.Register(mesh.ProtocolJob, w)
+	config.Custody.Register(mesh.ProtocolCorrection, &w.scheduler.corrections)
+	w.scheduler.corrections.recoverCorrections()
 	w.tombstones.loadBounds()
 	w.scheduler.crashes.recoverCounts()
 	w.scheduler.verifier = newVerifier(w.scheduler)
@@ -83,6 +85,7 @@ func (w *Worker) Tick() {
 	if v := w.scheduler.verifier; v != nil {
 		v.advance(now)
 	}
+	w.scheduler.corrections.advanceCorrections(now)
 	if now >= w.bidder.publishAt {
 		w.bidder.publishLoad(now, w.scheduler.collectWork())
 	}
@@ -230,11 +233,17 @@ func (w *Worker) HandleConfirmed(c *custody.Copy) {
 // HandleRemoved implements custody.Owner.
 func (w *Worker) HandleRemoved(c *custody.Copy, receipt []byte) {
 	if t := w.getOrCreateTask(c); t != nil {
+		if receipt != nil && len(receipt) == 0 {
+			w.scheduler.corrections.recoverResult(t)
+		}
 		w.removeTask(t, receipt)
 	}
 }
 
 func (w *Worker) releaseTask(t *task, receipt []byte) {
+	if len(receipt) == 0 {
+		w.scheduler.corrections.recoverResult(t) // its write precedes the deletion of the copy
+	}
 	w.config.Custody.Release(t.copy.ID, receipt)
 	w.removeTask(t, receipt)
 }
@@ -328,8 +337,10 @@ func (w *Worker) handleRequesterMessage(incarnation mesh.Incarnation, messageTyp
 		w.answerQueries(incarnation, id, reader, messageType == typeRecoveryQuery)
 	case messageType == typeFetch && t == nil:
 		w.sendTombstone(id, mesh.MaxPayloadBytes)
-	case messageType == typeCorrectionReceipt && w.scheduler.verifier != nil:
-		w.scheduler.verifier.corrections.handleReceipt(id, CorrectionState(reader.Byte()))
+	case messageType == typeCorrectionReceipt:
+		if stored := readCorrectionIdentity(id, reader); reader.Err() == nil {
+			w.scheduler.corrections.releaseCorrection(stored.getItemID())
+		}
 	case t == nil:
 	case messageType == typeFetch:
 		if pair := readPair(reader); reader.Err() == nil {

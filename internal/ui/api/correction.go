@@ -7,7 +7,8 @@ import (
 )
 
 var correctionStates = map[job.CorrectionState]client.CorrectionState{
-	job.Doubted: client.CorrectionDoubted, job.Disputed: client.CorrectionDisputed, job.Corrected: client.CorrectionCorrected,
+	job.Doubted: client.CorrectionDoubted, job.Recovered: client.CorrectionRecovered,
+	job.Disputed: client.CorrectionDisputed, job.Corrected: client.CorrectionCorrected,
 }
 
 func convertCorrection(source *service.Correction) *client.Correction {
@@ -22,6 +23,8 @@ func explainCorrection(correction *client.Correction) string {
 	switch correction.State {
 	case client.CorrectionCorrected:
 		return "The first result was wrong, and two drones agree on this one."
+	case client.CorrectionRecovered:
+		return "Drone " + correction.Drone + " still had a result for this image, which no other drone has verified."
 	case client.CorrectionDisputed:
 		return "Two drones disagree about this image. Submit it again."
 	}

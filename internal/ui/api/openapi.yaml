@@ -848,12 +848,12 @@ components:
         finding: {type: string, enum: [people, nobody, hot_spots, no_hot_spots, not_scanned], description: Present if the result is a scan.}
         correction:
           type: object
-          description: The drones have since found the result wrong or doubtful. `result` never changes, but `finding` follows the correction.
+          description: The drones have since found the result wrong or doubtful, or still had one for an `unknown` job. `result` never changes, but `finding` follows the correction.
           required: [state, drone]
           properties:
-            state: {type: string, enum: [doubted, disputed, corrected]}
-            drone: {type: string, description: The drone that sent the notice. It is the faulty one if the result is doubted.}
-            result: {description: "The Scan to go by: a corrected one, or a disputed one with more detections."}
+            state: {type: string, enum: [doubted, recovered, disputed, corrected]}
+            drone: {type: string, description: The drone that made the notice. It is the faulty one if the result is doubted.}
+            result: {description: "The Scan to go by: a corrected or recovered one, or a disputed one with more detections."}
         report_message_id: {type: string}
         report_withdrawn: {type: boolean}
         report:

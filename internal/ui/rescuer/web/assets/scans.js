@@ -20,6 +20,7 @@ const UNSUITABLE_TITLES = { not_thermal: "Not scanned: not a thermal image", bla
 /** @type {Record<string, string>} */
 const CORRECTION_TEXTS = {
   doubted: "A faulty drone scanned this image. Scan it again.",
+  recovered: "A drone still had this result. It is not verified.",
   disputed: "Two drones disagree about this image. Scan it again.",
   corrected: "Corrected: the first result for this image was wrong.",
 };
