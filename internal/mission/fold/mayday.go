@@ -111,19 +111,20 @@ func (f *folder) moveClosedFirst(maydays []*event.Record) []*event.Record {
 	return sorted
 }
 
-// endsIncident reports whether a closure separates mayday from later. A reopened mayday takes only one that an action has
-// named with it, or whose sender knew it to be open and that no action has named yet, because any other may have an assignee of its own.
+// endsIncident reports whether a closure separates mayday from later. A reopened mayday takes only one that the highest
+// action of either has named with it, or whose sender knew it to be open and that no action has named yet, because any other
+// may have an assignee of its own. A replaced action links nothing: a mayday between them that this handheld lacks may have separated them since.
 func (f *folder) endsIncident(mayday *event.Record, later []*event.Record) bool {
 	namesLater := func(action *event.Record) bool {
 		return slices.ContainsFunc(later, func(other *event.Record) bool { return f.isNamedBy(other.ID, action) })
 	}
-	if winner := f.getWinner(mayday.ID); isClosure(winner) {
+	winner := f.getWinner(mayday.ID)
+	if isClosure(winner) {
 		return !namesLater(winner)
 	}
-	decisions := f.decisions[mayday.ID]
+	isLinked := namesLater(winner) || slices.ContainsFunc(later, func(other *event.Record) bool { return f.isNamedBy(mayday.ID, f.getWinner(other.ID)) })
 	isContinued := slices.Contains(later[0].Except, mayday.ID) && !slices.ContainsFunc(later, func(other *event.Record) bool { return f.getWinner(other.ID) != nil })
-	return slices.ContainsFunc(decisions, isClosure) && !isContinued &&
-		!slices.ContainsFunc(decisions, func(action *event.Record) bool { return action.Kind == event.KindAction && namesLater(action) })
+	return slices.ContainsFunc(f.decisions[mayday.ID], isClosure) && !isContinued && !isLinked
 }
 
 // areMaydaysHandled reports whether an action names each of maydays, or one that is known to follow it.
