@@ -39,17 +39,20 @@ type positionTracker struct {
 	// records holds the open maydays and messages that are from this handheld, or that have no position.
 	records map[string]*fold.Incident
 	sentAt  map[string]time.Time // of the latest position event, by address
+	// unfolded holds, by address, a sent position until an incident of that address changes. One whose root is damaged does not.
+	unfolded map[string]*client.Position
 	// firstFixes stands in, by mayday ID, for the SenderStart of a mayday that was sent before its handheld had a fix.
 	firstFixes map[string]*client.Position
 }
 
 func newPositionTracker() positionTracker {
-	return positionTracker{map[string]*fold.Incident{}, map[string]time.Time{}, map[string]*client.Position{}}
+	return positionTracker{map[string]*fold.Incident{}, map[string]time.Time{}, map[string]*client.Position{}, map[string]*client.Position{}}
 }
 
 // watchIncident is called with each loaded or changed incident.
 func (l *Log) watchIncident(record *fold.Incident, isChanged bool) {
 	delete(l.tracker.records, record.ID)
+	delete(l.tracker.unfolded, record.Address)
 	isOwn := record.SenderID == l.viewpoint.Self
 	switch {
 	case !record.IsOpen():
@@ -146,6 +149,8 @@ func (l *Log) trackPositions(ctx context.Context) (err error) {
 	}
 	reports, listErr := l.handheld.ListOwnPositions(ctx)
 	for _, address := range slices.Sorted(maps.Keys(own)) {
+		// Two maydays can have the same clock after a disk loss, and selectPosition must take the same one each time.
+		slices.SortFunc(own[address], func(a, b *fold.Incident) int { return cmp.Compare(a.ID, b.ID) })
 		report := service.PositionReport{Contact: own[address][0].GetContact(l.handheld.GetRoster())}
 		if index := slices.IndexFunc(reports, func(other service.PositionReport) bool { return other.Address() == address }); index >= 0 {
 			report = reports[index]
@@ -190,7 +195,7 @@ func (t *positionTracker) selectPosition(report service.PositionReport, records 
 // sendPosition sends the position of the person of report if one of its incidents records shows another.
 func (l *Log) sendPosition(ctx context.Context, report service.PositionReport, records []*fold.Incident) error {
 	position, age := l.tracker.selectPosition(report, records)
-	if position == nil || !slices.ContainsFunc(records, func(record *fold.Incident) bool {
+	if position == nil || !fold.HasMoved(l.tracker.unfolded[report.Address()], position) || !slices.ContainsFunc(records, func(record *fold.Incident) bool {
 		return record.IsPositionReported || record.PositionSource == client.PositionSourcePairedHandheld || fold.HasMoved(record.GetDestination(), position)
 	}) {
 		return nil
@@ -210,5 +215,6 @@ func (l *Log) sendPosition(ctx context.Context, report service.PositionReport, r
 	if err := l.sendAutomatic(ctx, request, options); err != nil {
 		return fmt.Errorf("send the position of %s: %w", report.Address(), err)
 	}
+	l.tracker.unfolded[report.Address()] = position
 	return nil
 }
