@@ -112,7 +112,9 @@ func getEarliestChange(previous, current *fold.Incident) int64 {
 }
 
 // addNeighbors adds the stored findings that could take a sighting of a changed finding, or lose one to it.
-func (r *refold) addNeighbors() error {
+// With isFirst, every finding of the requested events counts as changed: a team move or an update can change which
+// sightings it accepts, and leave its record as it is.
+func (r *refold) addNeighbors(isFirst bool) error {
 	type search struct {
 		key        string
 		point      *fold.GroundPoint // nil for an image
@@ -122,6 +124,9 @@ func (r *refold) addNeighbors() error {
 	var searches []search
 	origin := r.viewpoint.Roster.Origin
 	changed, removed := r.listChanges()
+	if isFirst {
+		changed = r.current
+	}
 	var keys []string
 	for _, record := range slices.Concat(changed, removed) {
 		base := search{earliestMS: getEarliestChange(r.previous[record.ID], record), isClosed: record.Status == client.ResponseClosed}

@@ -129,7 +129,7 @@ func (r *refold) run() error {
 			}
 		}
 		r.current = fold.Fold(r.viewpoint, slices.Collect(maps.Values(r.events)))
-		if err := r.addNeighbors(); err != nil {
+		if err := r.addNeighbors(isFirst); err != nil {
 			return err
 		}
 	}
