@@ -141,10 +141,12 @@ type setTable struct {
 	// loading holds the stored sets whose fingerprints have not been computed since the start.
 	loading  []*eventSet
 	isListed bool // the stored audiences have been read
+	// completedOffers holds the state in which a command post had every event of a set that this handheld has left.
+	completedOffers map[offerKey]offerState
 }
 
 func newSetTable(disk store.Store) setTable {
-	return setTable{store: disk, byID: map[setID]*eventSet{}, byScope: map[event.Scope][]*eventSet{}, isPrivate: map[event.Scope]bool{}}
+	return setTable{store: disk, byID: map[setID]*eventSet{}, byScope: map[event.Scope][]*eventSet{}, isPrivate: map[event.Scope]bool{}, completedOffers: map[offerKey]offerState{}}
 }
 
 func (t *setTable) addSet(members audience) *eventSet {

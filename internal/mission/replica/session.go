@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -55,6 +56,8 @@ type session struct {
 	comparisonCount  int     // that run
 	missing, surplus []setItem
 	hasFailed        bool
+	peerIncarnation  mesh.Incarnation
+	offers           map[setID]offerState // of the sets that this handheld has left, and in which no surplus has been found
 
 	// One exchange is in flight at a time. It has the first pushedCount of surplus.
 	nonce        uint64
@@ -80,22 +83,19 @@ func (r *Replica) sendPacket(peer mesh.NodeID, packet []byte) {
 	r.config.Environment.WakeBy(0)
 }
 
-// findSharedSet returns nil unless both this handheld and peer are in the set. It is the one check before any event is served.
-func (r *Replica) findSharedSet(peer mesh.NodeID, id setID) *eventSet {
-	if found := r.sets.byID[id]; found != nil && r.isShared(peer, found.audience) {
+// findSharedSet returns nil unless recipient may get the events of the set from sender. It is the one check before any event is served.
+func (r *Replica) findSharedSet(sender, recipient mesh.NodeID, id setID) *eventSet {
+	if found := r.sets.byID[id]; found != nil && r.mayTransfer(sender, recipient, found.audience) {
 		return found
 	}
 	return nil
 }
 
-func (r *Replica) isShared(peer mesh.NodeID, members audience) bool {
-	return members.admits(r.getMembership(peer)) && members.admits(r.getMembership(r.self))
-}
-
 // getSharedSet implements setsync.Config.GetSet. A set that is not shared looks empty.
 func (r *Replica) getSharedSet(peer mesh.NodeID, name string) *setsync.Set {
 	if name != directoryName {
-		if found := r.findSharedSet(peer, readSetID(wire.NewReader([]byte(name)))); found != nil {
+		id := readSetID(wire.NewReader([]byte(name)))
+		if found := cmp.Or(r.findSharedSet(r.self, peer, id), r.findSharedSet(peer, r.self, id)); found != nil {
 			return found.Set
 		}
 		return newFixedSet(nil)
@@ -123,6 +123,12 @@ func (r *Replica) handleDifference(peer mesh.NodeID, name string, missing, surpl
 	}
 	if name != directoryName {
 		id := readSetID(wire.NewReader([]byte(name)))
+		if r.findSharedSet(r.self, peer, id) != nil && r.findSharedSet(peer, r.self, id) == nil { // an offer
+			missing = nil
+		}
+		if len(surplus) > 0 {
+			delete(current.offers, id)
+		}
 		for _, item := range missing {
 			current.missing = append(current.missing, setItem{id, item})
 		}
@@ -140,11 +146,17 @@ func (r *Replica) handleDifference(peer mesh.NodeID, name string, missing, surpl
 	}
 }
 
-func (r *Replica) handleComparison(peer mesh.NodeID, _ string, err error) {
+func (r *Replica) handleComparison(peer mesh.NodeID, name string, err error) {
 	current := r.repair.sessions.Get(peer)
 	current.comparisonCount--
-	if err != nil {
+	switch {
+	case err != nil:
 		current.fail()
+	case current.hasFailed:
+	case name == directoryName:
+		r.addOffers(current)
+	default:
+		r.completeOffer(current, readSetID(wire.NewReader([]byte(name))))
 	}
 }
 
@@ -216,7 +228,7 @@ func (r *Replica) readEvents(peer mesh.NodeID, items []setItem, done func(events
 	r.config.Store.Prefetch(func() {
 		t, events, handledCount = r.beginTransaction(), nil, 0
 		for _, entry := range items {
-			if shared := r.findSharedSet(peer, entry.id); shared != nil {
+			if shared := r.findSharedSet(r.self, peer, entry.id); shared != nil {
 				if float64(len(events)) >= allowedBytes[shared.audience.isBulk] {
 					break
 				}
@@ -250,6 +262,9 @@ func (r *Replica) mayHaveLeft(peer mesh.NodeID, root *storedEvent) bool {
 func (r *Replica) handlePacket(origin mesh.Peer, payload []byte) {
 	if !r.sets.isLoaded() || len(r.getMembership(origin.ID).Present) == 0 {
 		return
+	}
+	if current := r.repair.sessions.Get(origin.ID); current != nil {
+		current.peerIncarnation = origin.Incarnation
 	}
 	reader := wire.NewReader(slices.Clone(payload))
 	switch reader.Byte() {
@@ -305,7 +320,7 @@ func (r *Replica) handleEvents(peer mesh.NodeID, reader *wire.Reader) {
 func (r *Replica) takeEvents(peer mesh.NodeID, reader *wire.Reader) {
 	for reader.More() {
 		members, record := readAudience(reader), event.ReadRecord(reader)
-		if reader.Err() == nil && r.isShared(peer, members) && (!members.isBulk || r.writeErr == nil) && r.isAuthentic(record) {
+		if reader.Err() == nil && r.mayTransfer(peer, r.self, members) && (!members.isBulk || r.writeErr == nil) && r.isAuthentic(record) {
 			r.config.Environment.Counters["mission_repaired_events"]++
 			record.ReceivedAt = r.getWallTime()
 			r.enqueue(input{record: record, audience: &members, peer: peer})

@@ -425,7 +425,8 @@ func (h *history) newOracle() *oracle {
 	}
 	for id, held := range o.held {
 		for _, record := range held {
-			if !record.Has(event.Status) && o.mustHaveRoot(id, record) {
+			isOffered := event.IncludesPosts(record.Scopes) && o.isAnyMember(id, o.addresses[record.ID], true) // by a former member of a team
+			if !record.Has(event.Status) && (isOffered || o.mustHaveRoot(id, record)) {
 				o.surviving[record.ID] = record
 			}
 		}
