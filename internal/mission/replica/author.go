@@ -44,16 +44,6 @@ type author struct {
 	// pending holds the own events from their signing until the replica has them.
 	pending   ordered.Map[message.ID, *event.Record]
 	lastClock uint64
-	// cancellations holds, by phone, the latest cancellation of this run that is meant for all earlier maydays.
-	cancellations map[string]message.Request
-	// maydayIDs holds the maydays of this run. A peer supplies one again after disk damage.
-	maydayIDs map[message.ID]bool
-	// latestMaydays holds, by phone, the latest mayday of this run, unless a cancellation has followed it.
-	latestMaydays map[string]*event.Record
-}
-
-func newAuthor() author {
-	return author{cancellations: map[string]message.Request{}, maydayIDs: map[message.ID]bool{}, latestMaydays: map[string]*event.Record{}}
 }
 
 // IsCopy reports whether request repeats an earlier message, whose ID is then its Address.
@@ -228,18 +218,14 @@ func (r *Replica) signEvent(e event.Event, request message.Request, options Opti
 	if !e.IsDecision() && e.Kind != event.KindMarker { // another handheld's clock may have raised that of a marker
 		r.author.lastClock = record.Clock
 	}
-	if e.Kind == event.KindCancellation && options.KnownMaydayIDs == nil {
-		r.author.cancellations[e.Phone], r.author.latestMaydays[e.Phone] = request, nil
-	} else if e.Kind == event.KindMayday {
-		r.author.maydayIDs[e.ID], r.author.latestMaydays[e.Phone] = true, record
-	}
 	encoded := event.AppendRecord(nil, record, false)
 	for _, stored := range attached {
 		if longer := event.AppendRecord(encoded, stored.Record, !stored.Has(event.Status)); len(longer)+len(request.Body) <= message.MaxBodyBytes {
 			encoded = longer
 		}
 	}
-	return slices.Clone(encoded), []store.Operation{{Key: getOwnKey(e.ID), Value: (&storedEvent{Record: record}).encode(), IsUrgent: request.Urgent}}
+	own := store.Operation{Key: getOwnKey(e.ID), Value: (&storedEvent{Record: record}).encode(), IsUrgent: request.Urgent}
+	return slices.Clone(encoded), append(r.recordIntent(record, request, options), own)
 }
 
 // HandleSent takes each status of this handheld's messages.
@@ -252,36 +238,5 @@ func (r *Replica) HandleSent(status message.Status) {
 		r.enqueue(input{record: record, isOwn: true})
 	} else { // the disk has refused the message
 		r.author.pending.Delete(status.ID)
-	}
-}
-
-// completeCancellation takes each new event. An own mayday of an earlier run, from a peer or an import, precedes every
-// cancellation of this run. One that was meant for all earlier maydays is sent again for that mayday alone. No clock decides that.
-func (r *Replica) completeCancellation(step *input) {
-	mayday := step.record
-	request, isCancelled := r.author.cancellations[mayday.Phone]
-	if !isCancelled || step.peer == 0 && mayday.Witness == 0 || mayday.Kind != event.KindMayday || mayday.GetAuthor() != r.self || r.author.maydayIDs[mayday.ID] {
-		return
-	}
-	if cancellation, _, _ := event.Describe(request.Content); !slices.Contains(cancellation.Except, mayday.ID) {
-		request.IdempotencyKey, request.Body, request.BuildEvent = "", setFields(request.Body, []string{"except"}, nil), nil
-		r.config.Send(request, Options{KnownMaydayIDs: []string{mayday.ID.String()}, Names: []message.ID{mayday.ID}})
-	}
-}
-
-// repeatMaydayPosition takes each new event. An own mayday or position of a lost disk may have a higher clock than every
-// event of this run. The position of this run's latest mayday is then sent again, with a clock above it.
-func (r *Replica) repeatMaydayPosition(step *input, t *transaction) {
-	earlier, latest := step.record, r.author.latestMaydays[step.record.Phone]
-	isLocating := earlier.Kind == event.KindMayday || earlier.Kind == event.KindPosition
-	if latest == nil || step.peer == 0 || !isLocating || earlier.GetAuthor() != r.self || earlier.Clock <= r.author.lastClock {
-		return
-	}
-	var mayday client.Mayday
-	if json.Unmarshal(latest.Body, &mayday) == nil && mayday.Position != nil {
-		r.author.lastClock = r.getNextClock(t, &latest.Event)
-		body := encodeJSON(event.Position{Position: mayday.Position, FixedAt: latest.SentAt})
-		content := message.Content{ContentType: event.ContentTypePosition, Urgent: true, SenderPhone: latest.Phone, Body: body}
-		r.config.Send(message.Request{Content: content, Recipients: r.config.GetRoster().GetAudience(r.self)}, Options{Names: []message.ID{latest.ID}})
 	}
 }

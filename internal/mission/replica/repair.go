@@ -233,6 +233,9 @@ func (r *Replica) endSession(ended *session) {
 	case !ended.hasFailed:
 		r.config.Environment.Counters["mission_repairs"]++
 		p.hasPostAnswered = p.hasPostAnswered || index >= 0
+		if index >= 0 || r.isPost(r.self) {
+			r.markCaughtUp()
+		}
 	case index >= 0 && !p.hasPostAnswered && !r.isPost(r.self):
 		r.schedule(posts[(index+1)%len(posts)], r.getRoundInterval()/6)
 		fallthrough

@@ -139,6 +139,7 @@ type Replica struct {
 	sets    setTable
 	members membershipCache
 	author  author
+	intents intentTable
 	repair  repairer
 	scrub   scrubber
 }
@@ -146,7 +147,8 @@ type Replica struct {
 // New recovers the replica from config.Store, and registers it with config.Network.
 func New(config Config) *Replica {
 	r := &Replica{config: config, self: config.Environment.Self.ID}
-	r.sets, r.author = newSetTable(config.Store), newAuthor()
+	r.sets = newSetTable(config.Store)
+	r.recoverIntents()
 	if value, err := config.Store.Get(cursorKey); err == nil {
 		r.lastCursor = wire.NewReader(value).Uint()
 	}

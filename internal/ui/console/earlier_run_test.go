@@ -11,7 +11,6 @@ import (
 	"github.com/vuhara/swarmnet/internal/mission/event"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/store"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 )
 
 func TestMaydayThatAPeerSuppliesAgainIsNotCancelled(t *testing.T) {
@@ -121,8 +120,7 @@ func TestAssigneeGetsThePositionOfAMaydayAfterADiskLoss(t *testing.T) {
 	})
 }
 
-func TestKnownIssueRestartForgetsWhatFollowedALostDisk(t *testing.T) {
-	knownissue.Expect(t, "only the run that sent a mayday or a cancellation knows that it follows the events of a lost disk")
+func TestRestartKeepsWhatFollowedALostDisk(t *testing.T) {
 	t.Run("mayday", func(t *testing.T) {
 		runMission(t, func(m *mission) {
 			m.sendMaydayAfterDiskLoss("open")
@@ -141,6 +139,62 @@ func TestKnownIssueRestartForgetsWhatFollowedALostDisk(t *testing.T) {
 			m.deliverAll()
 			m.requireNothingOpen(m.listNodes()...)
 		})
+	})
+}
+
+// restoreIDKey holds the store.Store.GetRestoreID of a process.
+const restoreIDKey = "store/restore-id"
+
+// An image that is put back looks like a restart, but the mayday that returns to it is later than its cancellation.
+func TestStoredCancellationSparesALaterMayday(t *testing.T) {
+	for name, c := range map[string]struct{ isCaughtUp, isErased, isClockBehind, isRestored bool }{
+		"mayday knows the cancellation": {isClockBehind: true},
+		"mayday has the later time":     {isErased: true},
+		"image has caught up":           {isCaughtUp: true, isErased: true, isClockBehind: true},
+		"image is marked as restored":   {isErased: true, isClockBehind: true, isRestored: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runMission(t, func(m *mission) {
+				sender := m.nodes[1]
+				m.eraseDisk(sender)
+				m.send(sender, "", client.Mayday{Cancel: true}, allHands)
+				if c.isCaughtUp {
+					m.deliverAll()
+				}
+				restoreImage := m.createBackup(sender)
+				m.deliverAll()
+				if c.isClockBehind {
+					m.clockSteps[sender.self] = -time.Hour
+				}
+				if m.restart(sender); c.isErased {
+					m.eraseDisk(sender)
+				}
+				id := m.send(sender, "", client.Mayday{Text: "trapped"}, allHands)
+				m.deliverAll()
+				restoreImage()
+				if c.isRestored {
+					sender.applyChange(func() { sender.storeRecords([]store.Operation{{Key: restoreIDKey, Value: []byte{1}}}) })
+					m.restart(sender)
+				}
+				m.deliverAll()
+				for _, p := range m.listNodes() {
+					require.True(m.t, listOpenMessages(p)[id], p.self.String())
+				}
+			})
+		})
+	}
+}
+
+func TestStoredMaydayLeavesThePositionToALaterOne(t *testing.T) {
+	runMission(t, func(m *mission) {
+		sender := m.nodes[1]
+		m.sendMaydayAfterDiskLoss("open")
+		restoreImage := m.createBackup(sender)
+		m.deliverAll()
+		m.send(sender, "", client.Mayday{Text: "moved", Position: getPositionEast(3000, 0)}, allHands)
+		m.deliverAll()
+		restoreImage()
+		m.requireDestination(3000)
 	})
 }
 

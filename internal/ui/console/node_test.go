@@ -105,6 +105,8 @@ func (r *process) GetDroneLinks() []mesh.Link {
 
 func (r *process) HasLostWrites() bool { return false }
 
+func (r *process) GetRestoreID() []byte { return r.p.getRecord(restoreIDKey).Value }
+
 func (r *process) Prefetch(probe, done func()) {
 	probe()
 	done()

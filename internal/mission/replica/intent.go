@@ -1,0 +1,164 @@
+package replica
+
+import (
+	"bytes"
+	"encoding/json"
+	"slices"
+	"time"
+
+	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/mission/event"
+	"github.com/vuhara/swarmnet/internal/mission/fold"
+	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/store"
+)
+
+// A mayday or a cancellation cannot name the maydays that a lost disk had. Its author therefore keeps an intent, and completes
+// the event when one of those arrives. An intent lasts for its run. On a blank or restored disk that has not caught up with a
+// command post, it also outlasts a restart. See journal/intents-after-a-lost-disk.md.
+const (
+	// intentPrefix is followed by the kind of an event, a slash and its phone. The value is an intent in JSON.
+	intentPrefix = "mission/intent/"
+	// caughtUpKey holds the store's restore ID at the first complete comparison with a command post.
+	caughtUpKey = "mission/caught-up"
+)
+
+// intent describes a person's latest mayday, or latest cancellation of all maydays.
+type intent struct {
+	ID message.ID
+	// Clock is that of the event or, for a mayday, of the latest position of its person.
+	Clock     uint64
+	SentAt    time.Time
+	RestoreID []byte           // of the store that it was written to
+	Position  *client.Position // of a mayday
+	// The remaining fields are the request of a cancellation.
+	Content        message.Content
+	Recipients     []mesh.NodeID
+	Groups         []string
+	Address        string
+	IncludesSender bool
+
+	// isRecovered marks an intent of an earlier run. An image of the disk may have been put back since, so an
+	// event that this disk lacks may also be later than the intent.
+	isRecovered bool
+}
+
+// intentTable holds the intents by their keys.
+type intentTable struct {
+	byKey map[string]*intent
+	// maydayIDs holds the maydays of this run. A peer supplies one again after disk damage.
+	maydayIDs  map[message.ID]bool
+	isCaughtUp bool
+}
+
+func getIntentKey(kind event.Kind, phone string) string {
+	return intentPrefix + string(kind) + "/" + phone
+}
+
+// recoverIntents ignores the intents of a backup, because a restore shows that later events may exist.
+func (r *Replica) recoverIntents() {
+	restoreID := r.config.Store.GetRestoreID()
+	caughtUpID, err := r.config.Store.Get(caughtUpKey)
+	r.intents = intentTable{map[string]*intent{}, map[message.ID]bool{}, err == nil && bytes.Equal(caughtUpID, restoreID)}
+	for record, err := range r.config.Store.Read(store.KeyRange{Prefix: intentPrefix, IsResidentOnly: true}) {
+		recovered := &intent{isRecovered: true}
+		if err == nil && !r.intents.isCaughtUp && json.Unmarshal(record.Value, recovered) == nil && bytes.Equal(recovered.RestoreID, restoreID) {
+			r.intents.byKey[record.Key], r.author.lastClock = recovered, max(r.author.lastClock, recovered.Clock)
+		} else if record.Key != "" {
+			r.unwritten.Set(record.Key, store.Operation{Key: record.Key, Delete: true})
+		}
+	}
+}
+
+// recordIntent takes each own event, and returns the operations that share its write.
+func (r *Replica) recordIntent(record *event.Record, request message.Request, options Options) (operations []store.Operation) {
+	maydayKey := getIntentKey(event.KindMayday, record.Phone)
+	added := &intent{ID: record.ID, Clock: record.Clock, SentAt: fold.GetValidTime(record.SentAt), RestoreID: r.config.Store.GetRestoreID()}
+	switch latest := r.intents.byKey[maydayKey]; {
+	case record.Kind == event.KindMayday:
+		var mayday client.Mayday
+		_ = json.Unmarshal(record.Body, &mayday) // event.Describe has decoded it
+		added.Position, r.intents.maydayIDs[record.ID] = mayday.Position, true
+	case record.Kind == event.KindCancellation && options.KnownMaydayIDs == nil:
+		added.Content, added.Recipients, added.Groups = request.Content, request.Recipients, request.Groups
+		added.Address, added.IncludesSender = request.Address, request.IncludesSender
+		delete(r.intents.byKey, maydayKey)
+		operations = append(operations, store.Operation{Key: maydayKey, Delete: true})
+	case record.Kind == event.KindPosition && latest != nil:
+		latest.Clock = max(latest.Clock, record.Clock)
+		return nil
+	default:
+		return nil
+	}
+	key := getIntentKey(record.Kind, record.Phone)
+	if r.intents.byKey[key] = added; r.intents.isCaughtUp {
+		return nil
+	}
+	return append(operations, store.Operation{Key: key, Value: encodeJSON(added), IsUrgent: request.Urgent})
+}
+
+// markCaughtUp follows a complete comparison with a command post. Its write includes the events of that comparison.
+func (r *Replica) markCaughtUp() {
+	if r.intents.isCaughtUp {
+		return
+	}
+	r.intents.isCaughtUp = true
+	r.enqueue(input{apply: func(t *transaction) {
+		t.writes.Set(caughtUpKey, store.Operation{Key: caughtUpKey, Value: append([]byte{}, r.config.Store.GetRestoreID()...)})
+	}})
+}
+
+// DropIntents keeps the events that were sent under phone from being completed for those of another person with that callsign.
+func (r *Replica) DropIntents(phone string) {
+	for _, kind := range []event.Kind{event.KindMayday, event.KindCancellation} {
+		r.dropIntent(getIntentKey(kind, phone))
+	}
+}
+
+func (r *Replica) dropIntent(key string) {
+	if r.intents.byKey[key] != nil {
+		delete(r.intents.byKey, key)
+		r.config.Store.Write(func(error) {}, store.Operation{Key: key, Delete: true}) // a deletion needs no space
+	}
+}
+
+// completeCancellation takes each new event. An own mayday of an earlier run, from a peer or an import, precedes every
+// cancellation of this run, whatever the clocks say. One that was meant for all earlier maydays is sent again for that mayday alone.
+//
+// A recovered cancellation also needs the higher Lamport clock. A mayday that knew it, or that is later by the time of day, stays open.
+func (r *Replica) completeCancellation(step *input) {
+	mayday := step.record
+	if step.peer == 0 && mayday.Witness == 0 || mayday.Kind != event.KindMayday || mayday.GetAuthor() != r.self || r.intents.maydayIDs[mayday.ID] {
+		return
+	}
+	sent := r.intents.byKey[getIntentKey(event.KindCancellation, mayday.Phone)]
+	if sent == nil || sent.isRecovered && mayday.Clock >= sent.Clock {
+		return
+	}
+	if cancellation, _, _ := event.Describe(sent.Content); !slices.Contains(cancellation.Except, mayday.ID) {
+		request := message.Request{Content: sent.Content, Recipients: sent.Recipients, Groups: sent.Groups, Address: sent.Address, IncludesSender: sent.IncludesSender}
+		request.Body = setFields(request.Body, []string{"except"}, nil)
+		r.config.Send(request, Options{KnownMaydayIDs: []string{mayday.ID.String()}, Names: []message.ID{mayday.ID}})
+	}
+}
+
+// repeatMaydayPosition takes each new event. An own mayday or position of a lost disk may have a higher clock than the
+// person's latest mayday. The position of that mayday is then sent again, with a clock above it.
+func (r *Replica) repeatMaydayPosition(step *input, t *transaction) {
+	other := step.record
+	if step.peer == 0 || other.Kind != event.KindMayday && other.Kind != event.KindPosition || other.GetAuthor() != r.self {
+		return
+	}
+	key := getIntentKey(event.KindMayday, other.Phone)
+	switch latest := r.intents.byKey[key]; {
+	case latest == nil || latest.Position == nil || other.Clock <= latest.Clock:
+	case slices.ContainsFunc(other.Names, func(id message.ID) bool { return id.Sender == latest.ID.Sender && id.Sequence >= latest.ID.Sequence }):
+		r.dropIntent(key) // other follows the mayday
+	default:
+		latest.Clock = r.getNextClock(t, &other.Event)
+		body := encodeJSON(event.Position{Position: latest.Position, FixedAt: latest.SentAt})
+		content := message.Content{ContentType: event.ContentTypePosition, Urgent: true, SenderPhone: other.Phone, Body: body}
+		r.config.Send(message.Request{Content: content, Recipients: r.config.GetRoster().GetAudience(r.self)}, Options{Names: []message.ID{latest.ID}})
+	}
+}
