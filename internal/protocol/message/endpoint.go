@@ -47,13 +47,13 @@ func NewEndpoint(config EndpointConfig) (*Endpoint, error) {
 	if err := migrateEndpoint(config.Store); err != nil {
 		return nil, err
 	}
-	diskLineage, isRestored := loadLineage(p.Self, config.Store)
+	origin := loadDiskOrigin(p, config.Store)
 	sent, outboxErr := loadOutbox(p, config.Store, tuning)
 	received, inboxErr := loadInbox(p, config.Store, tuning)
 	if err := errors.Join(outboxErr, inboxErr); err != nil {
 		return nil, err
 	}
-	sent.lineage = diskLineage
+	sent.lineage = origin.lineage
 	e := &Endpoint{port: p, outbox: sent, inbox: received, sender: newSender(p, sent, received), receiver: newReceiver(p, received), reclaimedAt: p.Clock.Now()}
 	p.log = allhands.NewEndpoint(allhands.EndpointConfig{Environment: config.Environment, Network: config.Network, Inbox: e.receiver, Outbox: e.sender})
 	e.sender.startRecovered()
@@ -62,7 +62,7 @@ func NewEndpoint(config EndpointConfig) (*Endpoint, error) {
 			p.log.HandleDatagram(origin, payload)
 		}
 	})
-	e.receiver.hasLostEntries = isRestored
+	e.receiver.origin, e.receiver.hasLostEntries = origin, origin.isRestored
 	config.Network.Handle(mesh.ProtocolMessage, e.handleDatagram)
 	return e, nil
 }

@@ -101,8 +101,8 @@ func (b *inbox) appendLostEntry() {
 func encodeDelivery(delivery Delivery, isUrgent bool) store.Operation {
 	record := slices.Grow(beginRecord(), len(delivery.Body)+summaryBytes).Uint(delivery.Cursor).Int(delivery.ReceivedAt.UnixMilli())
 	record = appendContent(appendID(record, delivery.ID), delivery.Content, delivery.SentAt).Uint(delivery.Cursor - delivery.previousCursor)
-	if delivery.Flag != "" || delivery.WasEarly {
-		record = record.Uint(0).Text(string(delivery.Flag)).Bool(delivery.WasEarly)
+	if delivery.Flag != "" || delivery.WasEarly || delivery.MayBeRepeat || delivery.PredatesDisk {
+		record = record.Uint(0).Text(string(delivery.Flag)).Bool(delivery.WasEarly).Bool(delivery.MayBeRepeat).Bool(delivery.PredatesDisk)
 	}
 	return store.Operation{Key: formatKey(deliveryPrefix, delivery.Cursor), Value: record, Archive: true, IsUrgent: isUrgent, IsIncoming: true}
 }
@@ -117,6 +117,7 @@ func decodeDelivery(record store.Record) (Delivery, error) {
 	}
 	if reader.More() && reader.Uint() == 0 { // format 4 has a positive number here, about its clock
 		delivery.Flag, delivery.WasEarly = Flag(reader.Text()), reader.Bool()
+		delivery.MayBeRepeat, delivery.PredatesDisk = reader.More() && reader.Bool(), reader.More() && reader.Bool()
 	}
 	if reader.Err() != nil {
 		return Delivery{Cursor: parseKeyNumber(record.Key)}, store.ErrCorrupt

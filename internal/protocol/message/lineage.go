@@ -1,6 +1,8 @@
 package message
 
 import (
+	"time"
+
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/store"
@@ -30,17 +32,32 @@ func readSenderRun(reader *wire.Reader) senderRun {
 	return senderRun{reader.Run(), lineage(reader.Uint())}
 }
 
-// loadLineage returns that of disk, and whether this is the first run after a restore.
-func loadLineage(self mesh.Peer, disk store.Store) (_ lineage, isRestored bool) {
+// diskOrigin describes the start at which a disk got its lineage.
+type diskOrigin struct {
+	lineage lineage
+	// createdAt is the time of day of the first start on a blank or restored disk. It is the Unix epoch for an inbox of formats 1 to 4.
+	createdAt              time.Time
+	isFirstRun, isRestored bool // this run is that start, and follows a restore
+}
+
+// loadDiskOrigin must precede the first write of the inbox.
+func loadDiskOrigin(p *port, disk store.Store) diskOrigin {
 	acknowledgement, isRestored := store.FindPendingRestore(disk, restoreKey)
 	if value, err := disk.Get(lineageKey); err == nil && !isRestored {
-		return lineage(openRecord(value).Uint()), false
+		reader := openRecord(value)
+		return diskOrigin{lineage: lineage(reader.Uint()), createdAt: time.UnixMilli(reader.Int())}
 	}
-	drawn := lineage(self.Incarnation >> 36) // four bytes as a varint
-	operations := []store.Operation{{Key: lineageKey, Value: beginRecord().Uint(uint64(drawn)), UseReserve: true}}
+	origin := diskOrigin{lineage(p.Self.Incarnation >> 36), p.Clock.WallTime(), true, isRestored} // the lineage has four bytes as a varint
+	if !isRestored {
+		for range readResident(disk, streamPrefix) {
+			origin.createdAt, origin.isFirstRun = time.UnixMilli(0), false
+			break
+		}
+	}
+	operations := []store.Operation{{Key: lineageKey, Value: beginRecord().Uint(uint64(origin.lineage)).Int(origin.createdAt.UnixMilli()), UseReserve: true}}
 	if isRestored {
 		operations = append(operations, acknowledgement)
 	}
 	disk.Write(nil, operations...)
-	return drawn, isRestored
+	return origin
 }

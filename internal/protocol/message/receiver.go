@@ -160,7 +160,8 @@ func (r *receiver) selectFlag(current *arrival) Flag {
 // it is written again without them, as a repeat if its predecessor was among them.
 func (r *receiver) appendArrival(current *arrival) {
 	delivery, isEarly := current.delivery, r.isEarly(current)
-	delivery.Flag = r.selectFlag(current)
+	delivery.Flag, delivery.PredatesDisk = r.selectFlag(current), r.predatesDisk(current)
+	delivery.MayBeRepeat = delivery.Flag != FlagMaybeRepeat && r.mayPredateDisk(current) && r.mayHaveBeenDelivered(current)
 	if !delivery.IsRepeat && !isEarly && !r.inbox.isBehindList(&delivery, current.provenance) {
 		r.inbox.advancePosition(&delivery, current.provenance)
 	}

@@ -39,6 +39,7 @@ type streamCheck struct {
 
 // diskLoss is the evidence of this run that the handheld has had entries which its disk lacks.
 type diskLoss struct {
+	origin         diskOrigin
 	startCounter   uint64                // of Environment.Run, which only a peer's evidence raises
 	hasLostEntries bool                  // a mark has shown it, or this is the first run after a restore
 	lostSpans      map[mesh.Peer]spanSet // the marks of the streams in which a lost disk had the checked message
@@ -48,10 +49,22 @@ func (r *receiver) hasLostDisk() bool { return r.hasLostEntries || r.Run.Counter
 
 // mayBeRepeat reports whether a lost disk had current, or may have had it from a holder that is out of touch with the present ones.
 func (r *receiver) mayBeRepeat(current *arrival) bool {
-	if r.lostSpans[current.id.Sender].contains(current.id.Sequence) {
-		return true
-	}
-	if !r.hasLostDisk() || current.createdBy >= r.startedAt || !current.isStale() {
+	return r.lostSpans[current.id.Sender].contains(current.id.Sequence) || r.hasLostDisk() && r.mayHaveBeenDelivered(current)
+}
+
+// predatesDisk needs no time of day. It reports false if the holder has restarted, because the age is then unknown.
+func (r *receiver) predatesDisk(current *arrival) bool {
+	return r.origin.isFirstRun && current.createdBy < r.startedAt && r.Clock.Now()-current.createdBy < maxOfferAge
+}
+
+// mayPredateDisk takes a message that is older than this run. Monotonic time does not reach back to an earlier run, so the time of day stands in.
+func (r *receiver) mayPredateDisk(current *arrival) bool {
+	return r.origin.isFirstRun || current.delivery.SentAt.Before(r.origin.createdAt)
+}
+
+// mayHaveBeenDelivered reports whether another holder may have delivered current before this run, without the knowledge of its present ones.
+func (r *receiver) mayHaveBeenDelivered(current *arrival) bool {
+	if current.createdBy >= r.startedAt || !current.isStale() {
 		return false
 	}
 	latest := r.inbox.positions[current.delivery.getAuthor()]

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/virtual"
 )
 
@@ -247,15 +246,42 @@ func TestMarkAloneFlagsWhatAnImageOfTheSameRunLacks(t *testing.T) {
 	require.Equal(t, []string{"first (maybe_repeat)"}, s.readBodies(1))
 }
 
-func TestKnownIssueUnwitnessedDiskLossRepeatsAMessageWithoutAFlag(t *testing.T) {
-	knownissue.Expect(t, "a new disk that meets no drone with a receipt or an earlier run cannot be told from a handheld's first start")
-	s := newSwarm(t, 1, 2, 2)
-	s.deliverWithout(mesh.DroneID(1))
-	s.restartHandheld(1, virtual.NewDisk())
-	s.Isolate(mesh.HandheldID(1))
-	s.Connect(mesh.HandheldID(1), mesh.DroneID(1))
-	s.Run(time.Minute)
-	require.Equal(t, []string{"first (maybe_repeat)"}, s.readBodies(1))
+// describeEntries returns the body, Flag, MayBeRepeat and PredatesDisk of each entry of handheld 1.
+func (s *swarm) describeEntries() (entries [][]any) {
+	for _, delivery := range s.handhelds[1].ReadInbox(0, 1<<20) {
+		entries = append(entries, []any{string(delivery.Body), delivery.Flag, delivery.MayBeRepeat, delivery.PredatesDisk})
+	}
+	return entries
+}
+
+// The only drone in reach has neither a receipt nor a run of the lost disk. A first start looks the same, so the entry stays in the list.
+func TestUnwitnessedDiskLossMarksARepeatInTheList(t *testing.T) {
+	for _, isDiskLost := range []bool{true, false} {
+		for restartCount := range 2 {
+			s := newSwarm(t, 1, 2, 2)
+			if isDiskLost {
+				s.deliverWithout(mesh.DroneID(1))
+			} else {
+				s.handhelds[1].Crash()
+				s.waitForState(s.sendText(0, "first", 1), Stored)
+				s.Isolate(mesh.DroneID(1))
+				s.Run(10 * time.Second)
+			}
+			s.restartHandheld(1, virtual.NewDisk())
+			s.Isolate(mesh.HandheldID(1))
+			for range restartCount {
+				s.Run(time.Second)
+				s.restartHandheld(1, nil)
+				s.Isolate(mesh.HandheldID(1))
+			}
+			s.Connect(mesh.HandheldID(1), mesh.DroneID(1))
+			s.Run(time.Minute)
+			s.ConnectAll()
+			s.waitForState(s.sendText(0, "second", 1), Delivered)
+			expected := [][]any{{"first", Flag(""), true, restartCount == 0}, {"second", Flag(""), false, false}}
+			require.Equal(t, expected, s.describeEntries(), "isDiskLost=%t, restartCount=%d", isDiskLost, restartCount)
+		}
+	}
 }
 
 // A lost disk alone, or a lost drone alone, gives no reason to doubt a message.
@@ -273,7 +299,7 @@ func TestMessageThatNoLostDiskCanHaveHadIsNotFlagged(t *testing.T) {
 		s.Run(time.Minute)
 		s.restartHandheld(1, disk)
 		s.waitUntilIdle()
-		require.Equal(t, []string{"first"}, s.readBodies(1), "isDiskLost=%t", isDiskLost)
+		require.Equal(t, [][]any{{"first", Flag(""), false, isDiskLost}}, s.describeEntries(), "isDiskLost=%t", isDiskLost)
 	}
 }
 

@@ -167,6 +167,11 @@ type Delivery struct {
 	Flag       Flag
 	// WasEarly marks the second entry of a message, with which it joins the list. The first has FlagEarly.
 	WasEarly bool
+	// MayBeRepeat marks an entry without FlagMaybeRepeat that an earlier disk may have had, although nothing shows that there was one.
+	// It stays in the list, because a first start looks the same.
+	MayBeRepeat bool
+	// PredatesDisk marks a message whose age shows that it was sent before the first start on this blank or restored disk.
+	PredatesDisk bool
 
 	previousCursor uint64    // of the entry before it; 0 if there is none or it is unknown
 	senderRun      senderRun // not stored

@@ -14,10 +14,12 @@ func TestChatHasItsLabelAndTheTimeAtWhichItWasSent(t *testing.T) {
 	t.Parallel()
 	swarm := inprocess.Start(t, inprocess.Options{Adapt: inprocess.FlagByText})
 	device := connectDevice(t, startGateway(t, swarm, inprocess.Alpha1), "first")
-	for _, text := range []string{"late", "early", inprocess.WasEarlyText, "maybe_repeat", inprocess.DelayedText} {
+	for _, text := range []string{"late", "early", inprocess.WasEarlyText, "maybe_repeat", inprocess.ListedRepeatText, inprocess.DelayedText} {
 		sendContent(t, swarm, inprocess.Alpha1, client.Content{Text: text})
 	}
-	for _, expected := range []string{"[arrived after later messages] late", "[earlier messages are missing] early", "[may have been shown before] maybe_repeat"} {
+	for _, expected := range []string{
+		"[arrived after later messages] late", "[earlier messages are missing] early", "[may have been shown before] maybe_repeat", "[may have been shown before] listed_repeat",
+	} {
 		require.Equal(t, expected, device.expectEvent(typeChat).Detail.Remarks.value.Text)
 	}
 	delayed := device.expectEvent(typeChat).Detail.Remarks.value

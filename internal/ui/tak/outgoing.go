@@ -101,6 +101,9 @@ func (s *session) writeChat(delivery message.Delivery) error {
 	if times.IsDelayed() {
 		text = fmt.Sprintf("[sent %.0f min before it arrived] %s", delivery.ReceivedAt.Sub(delivery.SentAt).Minutes(), text)
 	}
+	if delivery.MayBeRepeat {
+		text = "[" + client.FlagMaybeRepeat.GetLabel() + "] " + text
+	}
 	if delivery.Flag != "" {
 		text = "[" + client.DeliveryFlag(delivery.Flag).GetLabel() + "] " + text
 	}

@@ -10,12 +10,14 @@ import (
 
 // The texts that FlagByText treats specially, besides the names of the flags.
 const (
-	WasEarlyText = "was_early"
-	DelayedText  = "delayed"
+	WasEarlyText     = "was_early"
+	ListedRepeatText = "listed_repeat"
+	DelayedText      = "delayed"
 )
 
 // FlagByText is an Options.Adapt under which a delivery whose text names a flag has that flag, without the disk faults that
-// would cause it. One with WasEarlyText has WasEarly, and one with DelayedText was sent an hour before it arrived.
+// would cause it. One with WasEarlyText has WasEarly, one with ListedRepeatText has MayBeRepeat, and one with
+// DelayedText was sent an hour before it arrived.
 func FlagByText(member *service.Member) {
 	member.Messages = flaggingEndpoint{member.Messages.(*message.Endpoint)}
 }
@@ -31,6 +33,8 @@ func (e flaggingEndpoint) SelectInbox(start uint64, isDescending bool) iter.Seq2
 				delivery.Flag = flag
 			case WasEarlyText:
 				delivery.WasEarly = true
+			case ListedRepeatText:
+				delivery.MayBeRepeat = true
 			case DelayedText:
 				delivery.SentAt = delivery.ReceivedAt.Add(-time.Hour)
 			}
