@@ -63,6 +63,7 @@ func newHandheld(service *Service, member Member) *Handheld {
 	h.Phones.recoverPhones()
 	h.Log = &MissionLog{component: base}
 	h.Log.startReplica()
+	h.Phones.replicatePairings()
 	h.Positions.recoverRemotePosition()
 	h.Inbox.recoverCorrespondents()
 	h.Guests.recoverGuests()

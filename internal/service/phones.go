@@ -40,6 +40,8 @@ type Phone struct {
 	TokenDigest []byte    `json:"token_digest"` // nil once it is revoked
 	// LastCursor is the inbox cursor at the revocation. The phone's deliveries up to it stay private.
 	LastCursor uint64 `json:"last_cursor,omitempty"`
+	// IsNewPerson is set while the phone is paired, unless the owner has declared it to be an earlier holder of its callsign.
+	IsNewPerson bool `json:"is_new_person,omitempty"`
 
 	contactedAt atomic.Pointer[time.Time] // of the latest request in this run
 	// session ends when the token is revoked or replaced.
@@ -55,13 +57,16 @@ func (p *Phone) GetContactAge() (_ time.Duration, isKnown bool) {
 	return 0, false
 }
 
+// wasPaired reports false for a callsign that only a message has named.
+func (p *Phone) wasPaired() bool { return !p.PairedAt.IsZero() || p.LastCursor > 0 }
+
 // phoneTable maps normalized callsigns to phones. It is immutable.
 type phoneTable map[string]*Phone
 
-// phoneChange is a pairing or a revocation. buildRecord checks it against the result of all earlier ones.
+// phoneChange is a pairing or a revocation. buildRecords checks it against the result of all earlier ones.
 type phoneChange struct {
-	buildRecord func() (*Phone, error)
-	done        func(error)
+	buildRecords func() ([]*Phone, error)
+	done         func(error)
 }
 
 // PhoneRegistry holds the phones that are or were paired with a handheld.
@@ -115,7 +120,7 @@ func (r *PhoneRegistry) PairPhone(ctx context.Context, callsign string, isSamePe
 	}
 	token := rand.Text()
 	digest := sha256.Sum256([]byte(token))
-	phone := &Phone{Callsign: roster.CanonicalizeName(callsign), PairedAt: time.Now().UTC(), TokenDigest: digest[:]}
+	phone := &Phone{Callsign: roster.CanonicalizeName(callsign), PairedAt: time.Now().UTC(), TokenDigest: digest[:], IsNewPerson: !isSamePerson}
 	err := r.changePhone(ctx, func() (*Phone, error) {
 		switch previous := r.findAddressee(callsign, 0); {
 		case previous != nil && isSamePerson:
@@ -145,12 +150,15 @@ func (r *PhoneRegistry) numberCallsign(callsign string) string {
 func (r *PhoneRegistry) validateCallsign(callsign string) error {
 	name, phones := identity.FoldCallsign(callsign), *r.phones.Load()
 	similar := r.handheld.GetRoster().FindSimilarName(callsign)
+	if previous := r.findAddressee(callsign, 0); previous != nil && previous.wasPaired() {
+		similar = "" // its person had the callsign before the look-alike, or together with it
+	}
 	switch {
 	case name == "" || len(roster.CanonicalizeName(callsign)) > roster.MaxPhoneCallsignBytes:
 		return fmt.Errorf("%w: callsign has %d bytes, expected 1 to %d", ErrInvalidPairing, len(roster.CanonicalizeName(callsign)), roster.MaxPhoneCallsignBytes)
 	case !utf8.ValidString(name) || strings.ContainsAny(name, roster.PhoneSeparator+",:/") || strings.ContainsFunc(name, func(letter rune) bool { return unicode.In(letter, unicode.Cc, unicode.Bidi_Control) }):
 		return fmt.Errorf("%w: callsign %q has a control character or one of @ , : /", ErrInvalidPairing, callsign)
-	case phones[name] == nil && similar != "":
+	case similar != "":
 		return fmt.Errorf("%w: callsign %q would be confused with %q; choose another", ErrInvalidPairing, callsign, similar)
 	case phones[name] == nil && len(phones) >= presence.MaxPhoneCount:
 		return fmt.Errorf("%w: the handheld has its limit of %d phones", ErrInvalidPairing, presence.MaxPhoneCount)
@@ -199,11 +207,17 @@ func (r *PhoneRegistry) findAddressee(callsign string, cursor uint64) *Phone {
 
 func (r *PhoneRegistry) changePhone(ctx context.Context, buildRecord func() (*Phone, error)) error {
 	return r.handheld.runUntilDone(ctx, func(done func(error)) {
-		r.changes = append(r.changes, phoneChange{buildRecord, done})
-		if len(r.changes) == 1 {
-			r.writeFirstChange()
-		}
+		r.queueChange(phoneChange{func() ([]*Phone, error) {
+			phone, err := buildRecord()
+			return []*Phone{phone}, err
+		}, done})
 	})
+}
+
+func (r *PhoneRegistry) queueChange(change phoneChange) {
+	if r.changes = append(r.changes, change); len(r.changes) == 1 {
+		r.writeFirstChange()
+	}
 }
 
 func (r *PhoneRegistry) writeFirstChange() {
@@ -214,21 +228,27 @@ func (r *PhoneRegistry) writeFirstChange() {
 			r.writeFirstChange()
 		}
 	}
-	phone, err := r.changes[0].buildRecord()
-	if err != nil {
+	phones, err := r.changes[0].buildRecords()
+	if err != nil || len(phones) == 0 {
 		finish(err)
 		return
 	}
-	name := identity.FoldCallsign(phone.Callsign)
+	var operations []store.Operation
+	for _, phone := range phones {
+		operations = append(operations, store.Operation{Key: phonePrefix + identity.FoldCallsign(phone.Callsign), Value: encodeRecord(phone), UseReserve: true})
+	}
 	r.member.Store.Write(func(err error) {
 		if err == nil {
-			r.setPhone(name, phone)
+			for _, phone := range phones {
+				r.setPhone(identity.FoldCallsign(phone.Callsign), phone)
+				r.addPairingEvent(phone)
+			}
 			r.member.Messages.SetReaders(r.handheld.Inbox.listReaders)
 			r.service.refreshPhones()
 			r.handheld.Positions.publishPosition()
 		}
 		finish(err)
-	}, store.Operation{Key: phonePrefix + name, Value: encodeRecord(phone), UseReserve: true})
+	}, operations...)
 }
 
 func (r *PhoneRegistry) setPhone(name string, phone *Phone) {

@@ -33,7 +33,7 @@ func (i *Inbox) notifyUnpaired(delivery message.Delivery) {
 	}
 	var callsigns []string
 	for _, addressed := range slices.Concat(delivery.RecipientPhones, delivery.NamedPhones) {
-		if addressed.Handheld == i.member.ID && addressed.Callsign != "" && i.handheld.Phones.findAddressee(addressed.Callsign, delivery.Cursor) == nil {
+		if addressed.Handheld == i.member.ID && addressed.Callsign != "" && i.handheld.Phones.findRecipient(addressed.Callsign, delivery) == nil {
 			callsigns = append(callsigns, addressed.Callsign)
 		}
 	}
@@ -41,6 +41,7 @@ func (i *Inbox) notifyUnpaired(delivery message.Delivery) {
 	if len(callsigns) == 0 || isInternal(delivery.Content) {
 		return
 	}
+	i.handheld.Phones.reserveAddressees(delivery)
 	for _, callsign := range callsigns {
 		i.queueNotice(newPhoneReceipt(sender, phoneReceiptBatch{callsign, client.PhoneNotPaired, []string{delivery.ID.String()}}))
 	}
@@ -91,7 +92,7 @@ func (i *Inbox) buildAssigneeNotice(delivery message.Delivery) (_ message.Reques
 
 // GetRevokedPairingID identifies the latest pairing of callsign, which is not paired. It returns "" if there was none.
 func (i *Inbox) GetRevokedPairingID(callsign string) string {
-	if revoked := (*i.handheld.Phones.revokedPhones.Load())[identity.FoldCallsign(callsign)]; revoked != nil {
+	if revoked := (*i.handheld.Phones.revokedPhones.Load())[identity.FoldCallsign(callsign)]; revoked != nil && revoked.wasPaired() {
 		return fmt.Sprint(revoked.PairedAt.UnixNano())
 	}
 	return ""

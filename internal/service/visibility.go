@@ -26,7 +26,7 @@ func (i *Inbox) ListAddressees(delivery message.Delivery) (phones []string) {
 			continue
 		}
 		phone := addressed.Callsign
-		if paired := i.handheld.Phones.findAddressee(addressed.Callsign, delivery.Cursor); paired != nil {
+		if paired := i.handheld.Phones.findRecipient(addressed.Callsign, delivery); paired != nil {
 			phone = paired.Callsign
 		} else if isShownToOwner(delivery.Content) {
 			phone = ""

@@ -135,6 +135,7 @@ type Replica struct {
 	changeCount                        uint64
 	unwrittenChanges                   []Change // kept only while there is no subscriber
 	onChange                           func(Change)
+	onPairing                          func(*event.Record)
 
 	sets    setTable
 	members membershipCache
@@ -326,6 +327,7 @@ func (r *Replica) commit(t *transaction) {
 		}
 		r.config.Environment.Counters["mission_events"]++
 		r.scheduleFollowUp(step, t)
+		r.handlePairing(step)
 		r.completeCancellation(step)
 		r.repeatMaydayPosition(step, t)
 	}

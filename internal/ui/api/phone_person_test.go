@@ -18,7 +18,6 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/store"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/live/inprocess"
 )
 
@@ -174,8 +173,7 @@ func TestGuestStopsGettingATeamsMessagesAfterTwelveHours(t *testing.T) {
 	}
 }
 
-func TestKnownIssueCallsignIsGivenToAnotherPersonAfterALostDisk(t *testing.T) {
-	knownissue.Expect(t, "only the handheld's disk records the callsigns that it has used")
+func TestCallsignIsNotGivenToAnotherPersonAfterALostDisk(t *testing.T) {
 	f := newFixture(t, inprocess.Options{})
 	first := f.pairPhone("h0", "Medic")
 	f.Options.Adapt = func(member *service.Member) { // of a lost disk, only this record matters
