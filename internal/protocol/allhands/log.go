@@ -171,10 +171,10 @@ func (l *Log) addEntry(origin mesh.NodeID, r *record, isDurable bool) *entry {
 	if l.entries.Len() == 0 {
 		l.updateClients()
 	}
-	l.insertEntry(e)
 	if r.flags.has(flagCollecting) {
 		l.startCollection(e, origin)
 	}
+	l.insertEntry(e)
 	if isDurable {
 		l.makeDurable(e)
 	}

@@ -244,7 +244,7 @@ func (s *swarm) runRandomFault(random *rand.Rand, lossIndex int) {
 func TestRandomFaultsLoseNoStoredEntryAndLeaveEqualLogs(t *testing.T) {
 	for seed := range uint64(40) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		s := newSwarm(t, seed, 2+random.IntN(4), 2+random.IntN(3), []int{0, 0, 64 << 10}[random.IntN(3)])
+		s := newSwarm(t, seed, 2+random.IntN(4), 2+random.IntN(3), []int{0, 0, 64 << 10, 16 << 10}[random.IntN(4)])
 		s.ConnectAll()
 		var sent []*sentEntry
 		for range 60 {
@@ -265,7 +265,8 @@ func TestRandomFaultsLoseNoStoredEntryAndLeaveEqualLogs(t *testing.T) {
 		s.Run(40 * time.Second)
 		for _, current := range sent {
 			for index, handheld := range s.handhelds {
-				isDue := current.isStored() || !current.pending.Has(h(index))
+				isInLog := slices.ContainsFunc(s.drones, func(drone *testDrone) bool { return drone.entries.Has(current.ID) })
+				isDue := current.isStored() || !current.pending.Has(h(index)) || isInLog
 				require.True(t, !isDue || handheld.hasReceived(current.ID) || h(index) == current.ID.Sender.ID, "seed %d: %s lacks %s", seed, h(index), current.ID)
 			}
 			if current.isStored() && current.pending.Has(h(len(s.handhelds))) {
@@ -279,7 +280,7 @@ func TestRandomFaultsLoseNoStoredEntryAndLeaveEqualLogs(t *testing.T) {
 				keyCount++
 			}
 			for _, e := range drone.entries.All() {
-				require.True(t, !e.isDurable || slices.Equal(slices.Collect(e.pending.iterateIndexes()), []int{len(s.handhelds)}), "seed %d: %s is pending for %08b", seed, e.ID, e.pending)
+				require.True(t, slices.Equal(slices.Collect(e.pending.iterateIndexes()), []int{len(s.handhelds)}), "seed %d: %s is pending for %08b", seed, e.ID, e.pending)
 				keyCount -= int(selectFlag(e.isDurable, 1))
 			}
 			require.Zero(t, keyCount, "seed %d", seed)

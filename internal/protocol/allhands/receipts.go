@@ -155,9 +155,7 @@ func (l *Log) handleState(origin mesh.NodeID, r *record, covered []mesh.NodeID) 
 			l.sendState(origin, mesh.ClassMessage, r.ID, 0)
 		}
 	}
-	if r.flags.has(flagDurable) {
-		l.requestIfMissing(origin, r.ID)
-	}
+	l.requestIfMissing(origin, r.ID, r.flags.has(flagDurable))
 }
 
 func isSubset(a, b Recipients) bool {

@@ -56,7 +56,7 @@ func (l *Log) newSyncer() *setsync.Syncer {
 	return setsync.NewSyncer(setsync.Config{
 		Environment: l.environment, Timeout: promptSyncInterval, OnDifference: l.handleDifference, OnDone: l.handleSyncDone, OnEqual: l.recordEqual,
 		GetSet: func(peer mesh.NodeID, _ string) *setsync.Set {
-			if l.usedBytes > 0 {
+			if l.entries.Len() > 0 {
 				l.hasShownEntries[peer] = true
 			}
 			l.saveOutdated()
@@ -112,7 +112,7 @@ func (l *Log) startDueSync() {
 		}
 		isDue := (known.promptCount > 0 || now-l.lastSyncAt >= syncInterval) && known.equalVersion != l.itemsVersion ||
 			l.isDraining && !known.isDraining && (!known.isHandedOver || !l.IsDrained())
-		isDue = isDue && (l.usedBytes > 0 || l.hasShownEntries[link.Peer.ID])
+		isDue = isDue && (l.entries.Len() > 0 || l.hasShownEntries[link.Peer.ID])
 		if isDue && !l.running.Has(link.Peer.ID) && !link.IsSuspect && (selected == nil || known.startedAt < selected.startedAt) {
 			selected, selectedID = known, link.Peer.ID
 		}
@@ -129,19 +129,19 @@ func (l *Log) startDueSync() {
 // handleDifference sends this drone's state of each differing entry, which the peer answers with a request or a newer
 // state. An entry that this drone lacks is requested.
 func (l *Log) handleDifference(peer mesh.NodeID, _ string, missing, surplus []setsync.Item) {
-	known, isHeld := l.running.Get(peer), map[ID]bool{}
+	known, isSyncedOnPeer := l.running.Get(peer), map[ID]bool{}
 	known.hasDifference = true
 	for _, item := range missing {
 		id, isValid := parseKey(item.ID)
-		if isHeld[id] = true; isValid && l.tombstones.Has(id) {
+		if isSyncedOnPeer[id] = isItemSynced(item); isValid && l.tombstones.Has(id) {
 			l.sendState(peer, mesh.ClassRepair, id, 0)
 		} else if isValid {
-			l.requestIfMissing(peer, id)
+			l.requestIfMissing(peer, id, isItemSynced(item))
 		}
 	}
 	for _, item := range surplus {
 		id, _ := parseKey(item.ID) // this drone has built it
-		known.lacksEntry = known.lacksEntry || !isHeld[id] && l.entries.Get(id).arrivedAt <= l.drainedAt
+		known.lacksEntry = known.lacksEntry || isItemSynced(item) && !isSyncedOnPeer[id] && l.entries.Get(id).arrivedAt <= l.drainedAt
 		l.sendState(peer, mesh.ClassRepair, id, 0)
 	}
 }
@@ -169,14 +169,16 @@ func (l *Log) recordEqual(peer mesh.NodeID, _ string) {
 }
 
 func (l *Log) forgetIfEmpty(peer mesh.NodeID, known *syncPeer) {
-	if l.usedBytes == 0 && known.equalVersion == l.itemsVersion {
+	if l.entries.Len() == 0 && known.equalVersion == l.itemsVersion {
 		delete(l.hasShownEntries, peer)
 	}
 }
 
-func (l *Log) requestIfMissing(holder mesh.NodeID, id ID) {
+// requestIfMissing requests the entry id if this drone can store it, or can deliver it as a transient entry. isDurable is its state on holder.
+func (l *Log) requestIfMissing(holder mesh.NodeID, id ID, isDurable bool) {
 	e := l.entries.Get(id)
-	if e != nil && e.isDurable || l.tombstones.Has(id) || !l.canReplicate() {
+	isStorable := isDurable && l.canReplicate() && (e == nil || !e.isDurable)
+	if l.tombstones.Has(id) || !isStorable && (e != nil || l.evicted.Has(id)) {
 		return
 	}
 	if l.supplier == 0 || l.environment.Clock.Now() >= l.supplierUntil {

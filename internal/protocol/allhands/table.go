@@ -45,12 +45,12 @@ type entry struct {
 	Entry
 	pending     Recipients
 	chargeBytes int
-	// isDurable is false for a transient entry. That is one for which there was no capacity: it is flooded and delivered, but
+	// isDurable is false for a transient entry. That is one for which there was no capacity: it is replicated and delivered, but
 	// neither stored nor confirmed, and may be evicted.
 	isDurable  bool
 	isSynced   bool
 	isDeleted  bool
-	item       setsync.Item // under which table.items has it, if isSynced
+	item       setsync.Item // under which table.items has it
 	arrivedAt  time.Duration
 	arrivalAge Age
 	collection
@@ -76,7 +76,9 @@ type table struct {
 
 	entries    ordered.Map[ID, *entry]
 	tombstones ordered.Map[ID, Recipients] // the revoked recipients that sent no receipt
-	// items has an element for each synced entry, which also covers its pending recipients once their collection has ended.
+	// evicted holds the latest maxTombstones evicted entries. Repair skips them, or neighbors would evict and request them in turn.
+	evicted ordered.Map[ID, struct{}]
+	// items has an element for each entry. It shows whether that is synced, and covers its pending recipients once their collection has ended.
 	items        *setsync.MemorySet
 	itemsVersion uint64                  // counts the changes of items
 	outdated     ordered.Map[ID, *entry] // the entries whose item and record lag behind pending
@@ -174,6 +176,7 @@ func (t *table) chargeEntry(e *entry, sign int) {
 func (t *table) insertEntry(e *entry) {
 	t.entries.Set(e.ID, e)
 	t.chargeEntry(e, 1)
+	t.updateItem(e)
 }
 
 // evictTransients deletes the oldest transient entries of priority that exceed maxTransientBytes.
@@ -184,10 +187,12 @@ func (t *table) evictTransients(priority Priority) {
 		}
 		t.environment.Counters["all_hands_transients_evicted"]++
 		t.removeEntry(oldest)
+		t.evicted.Set(oldest.ID, struct{}{})
+		t.evicted.Trim(maxTombstones, nil)
 	}
 }
 
-// admitTransients stores the transient entries for which there is capacity now. Repair then covers them.
+// admitTransients stores the transient entries for which there is capacity now.
 func (t *table) admitTransients() {
 	for priority := range t.transients {
 		for _, e := range t.transients[priority].All() {
@@ -230,9 +235,9 @@ func (t *table) removeEntry(e *entry) {
 	t.entries.Delete(e.ID)
 	t.outdated.Delete(e.ID)
 	t.chargeEntry(e, -1)
+	t.items.Remove(e.item)
+	t.itemsVersion++
 	if e.isSynced {
-		t.items.Remove(e.item)
-		t.itemsVersion++
 		t.environment.Record(audit.Event{Kind: audit.Released, Item: e.ID.String(), HasReceipt: true})
 	}
 	if e.isDurable {
@@ -285,11 +290,12 @@ func (t *table) saveOutdated() {
 		if e.isDurable {
 			t.writePending(id, e.pending)
 		}
-		if e.isSynced {
-			t.updateItem(e)
-		}
+		t.updateItem(e)
 	}
 }
+
+// isItemSynced reports whether the drone that built item has synced its entry.
+func isItemSynced(item setsync.Item) bool { return item.Time&1 != 0 }
 
 // updateItem omits the pending recipients during the collection, in which they differ on every drone.
 func (t *table) updateItem(e *entry) {
@@ -299,7 +305,11 @@ func (t *table) updateItem(e *entry) {
 		digest := sha256.Sum256(e.pending)
 		key = append(key, digest[:digestBytes]...)
 	}
-	if item := (setsync.Item{Time: e.getRank(), ID: string(key)}); item != e.item {
+	item := setsync.Item{Time: e.getRank() << 1, ID: string(key)}
+	if e.isSynced {
+		item.Time |= 1
+	}
+	if item != e.item {
 		t.items.Remove(e.item)
 		t.items.Add(item)
 		e.item = item
