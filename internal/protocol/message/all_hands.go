@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/identity"
 	"github.com/vuhara/swarmnet/internal/protocol/allhands"
 )
@@ -21,6 +22,9 @@ type logState struct {
 	directPredecessors []*link
 	// followers may have this message as a predecessor although no link of theirs names it.
 	followers []*outgoing
+	// deliveredThrough marks, by index, recipients that have this all-hands message and every earlier one. It bounds findLogPredecessor,
+	// and is nil once the message has ended.
+	deliveredThrough wire.Bitmap
 }
 
 func (m *outgoing) getPriority() allhands.Priority {
@@ -56,6 +60,7 @@ func (m *outgoing) countUndelivered() (count int) {
 
 // publishMessage gives the all-hands message m to the log. It precedes addLink.
 func (s *sender) publishMessage(m *outgoing) {
+	m.deliveredThrough = wire.NewBitmap(len(m.recipients))
 	for index, recipient := range m.recipients {
 		if m.delivered.Has(index) {
 			continue
@@ -110,19 +115,39 @@ func (s *sender) withdrawMessage(m *outgoing) {
 	}
 }
 
-// findLogPredecessor returns the latest all-hands message before m that is addressed to recipient, if recipient lacks it.
+// findLogPredecessor returns the latest all-hands message before m that recipient lacks, or nil. A receipt says nothing about
+// earlier messages, because its message may have had FlagEarly.
 func (m *outgoing) findLogPredecessor(recipient mesh.NodeID) *outgoing {
+	var latest *outgoing // that is addressed to recipient
+	latestIndex := 0
 	for earlier := m.earlierInLog; earlier != nil; earlier = earlier.earlierInLog {
-		if index, isAddressed := slices.BinarySearch(earlier.recipients, recipient); isAddressed && earlier.delivered.Has(index) {
-			return nil
-		} else if isAddressed {
+		index, isAddressed := slices.BinarySearch(earlier.recipients, recipient)
+		if !isAddressed || earlier.deliveredThrough == nil {
+			continue
+		}
+		if !earlier.delivered.Has(index) {
 			return earlier
 		}
+		if latest == nil {
+			latest, latestIndex = earlier, index
+		}
+		if earlier.deliveredThrough.Has(index) {
+			break
+		}
+	}
+	if latest != nil {
+		latest.deliveredThrough.Add(latestIndex)
 	}
 	return nil
 }
 
-func (l *link) isOpen() bool { return !l.message.delivered.Has(l.index) }
+// findOpen returns l or the latest link before it whose recipient lacks its message, or nil. A removed link keeps its previous.
+func (l *link) findOpen() *link {
+	for l != nil && l.message.delivered.Has(l.index) {
+		l = l.previous
+	}
+	return l
+}
 
 // visitLogPredecessors calls visit for each recipient that lacks m, with each of its predecessors that no link of m names.
 func (m *outgoing) visitLogPredecessors(visit func(index int, earlier *outgoing)) {
@@ -133,8 +158,8 @@ func (m *outgoing) visitLogPredecessors(visit func(index int, earlier *outgoing)
 	for index, recipient := range m.recipients {
 		isDelivered := m.delivered.Has(index)
 		if len(direct) > 0 && direct[0].recipient == recipient {
-			if !isDelivered && direct[0].isOpen() {
-				visit(index, direct[0].message)
+			if open := direct[0].findOpen(); !isDelivered && open != nil {
+				visit(index, open.message)
 			}
 			direct = direct[1:]
 		}
@@ -167,10 +192,15 @@ func (m *outgoing) listWaitingRecipients() (recipients []mesh.NodeID) {
 	return slices.Compact(recipients)
 }
 
-// advanceFollowers is called when m has been stored or has reached a recipient.
+// advanceFollowers is called when m has been stored or has reached a recipient. A follower may then wait for a message before m.
 func (s *sender) advanceFollowers(m *outgoing) {
 	m.followers = slices.DeleteFunc(m.followers, func(later *outgoing) bool { return later.state != Queued })
 	for _, later := range slices.Clone(m.followers) {
+		for _, earlier := range later.appendLogPredecessors(nil) {
+			if earlier != m && !slices.Contains(earlier.followers, later) {
+				earlier.followers = append(earlier.followers, later)
+			}
+		}
 		s.advanceSubmission(later)
 	}
 }

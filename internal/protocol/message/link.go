@@ -181,11 +181,11 @@ func (s *sender) getEnvelope(m *outgoing) *envelope {
 	if m.envelope != nil || m.isContentLost {
 		return m.envelope
 	}
-	e, predecessors := &envelope{id: m.id, urgent: m.isUrgent, isMayday: m.isMayday()}, make([]ID, len(m.recipients))
+	e, predecessors := &envelope{id: m.id, urgent: m.isUrgent, isMayday: m.isMayday()}, make([]*outgoing, len(m.recipients))
 	var common *outgoing // the predecessor of the recipients that get no slot
 	addPredecessor := func(index int, earlier *outgoing) {
-		if earlier.id.Sequence > predecessors[index].Sequence {
-			predecessors[index] = earlier.id
+		if predecessors[index] == nil || earlier.id.Sequence > predecessors[index].id.Sequence {
+			predecessors[index] = earlier
 		}
 		// The drones know who has an all-hands message, so only that can be common to the recipients of another.
 		if m.hasAudience() && earlier.id.Sequence > e.predecessor.Sequence && earlier.hasAudience() && (earlier.isAllHands() || !m.isAllHands()) {
@@ -193,7 +193,7 @@ func (s *sender) getEnvelope(m *outgoing) *envelope {
 		}
 	}
 	for _, l := range m.links {
-		if predecessors[l.index] = l.getPredecessor(); l.previous != nil {
+		if l.previous != nil {
 			addPredecessor(l.index, l.previous.message)
 		}
 	}
@@ -202,11 +202,26 @@ func (s *sender) getEnvelope(m *outgoing) *envelope {
 		e.audience, e.isUnicast = appendRanges(nil, m.recipients), !m.isAllHands()
 	}
 	for index, recipient := range m.recipients {
-		if predecessor := predecessors[index]; !m.hasAudience() || predecessor != e.predecessor && (predecessor != ID{} || !common.isAddressedTo(recipient)) {
-			e.slots = append(e.slots, slot{recipient: recipient, predecessor: predecessor})
+		switch predecessor := predecessors[index]; {
+		case m.hasAudience() && common.canReplace(predecessor, recipient):
+		case predecessor == nil:
+			e.slots = append(e.slots, slot{recipient: recipient})
+		default:
+			e.slots = append(e.slots, slot{recipient: recipient, predecessor: predecessor.id})
 		}
 	}
 	s.sealEnvelope(e, m)
 	m.envelope = e
 	return e
+}
+
+// canReplace reports whether an envelope may name m, in place of predecessor, to recipient. Both may be nil.
+//
+// A recipient that has m but lacks an earlier all-hands message has taken m with FlagEarly, so the successors of m are early too.
+// One lost report of receipts would otherwise add a slot for every handheld.
+func (m *outgoing) canReplace(predecessor *outgoing, recipient mesh.NodeID) bool {
+	if m == nil || m == predecessor {
+		return m == predecessor
+	}
+	return m.isAddressedTo(recipient) && (predecessor == nil || m.isAllHands() && predecessor.isAllHands() && predecessor.id.Sequence < m.id.Sequence)
 }
