@@ -105,6 +105,8 @@ type Copy struct {
 	wasRefused bool          // a drone has refused it since the last confirmation
 	refusedAt  time.Duration // of the first such refusal
 	retryAt    time.Duration // ends the backoff after every neighbor has refused it
+
+	strandedSearch
 }
 
 // IsComplete reports whether the whole body is in memory.

@@ -62,7 +62,7 @@ func (c *Copy) needsPartner() bool { return c.IsPrimary() && c.assignment.partne
 // setAssignment replaces the assignment of c, and fits its holders to it. Each of them is then queried until it has that assignment too.
 func (t *copyTable) setAssignment(c *Copy, next assignment) {
 	previous, previousPartnerID := c.assignment, c.partnerID
-	c.assignment, c.round = next, round{}
+	c.assignment, c.round, c.needsOtherPrimary = next, round{}, false
 	isTracked := func(id mesh.NodeID) bool {
 		return id != c.self && (id == next.primary || c.IsPrimary() && next.hasDrone(id))
 	}

@@ -42,6 +42,7 @@ const (
 	flagLeaving                             // the sender is draining; choose another drone
 	flagAsk                                 // with flagQuery: the sender has a deletion round with the stated nonce
 	flagHave                                // with flagAnswer: the sender vouches in the round with the stated nonce
+	flagStranded                            // with flagAnswer: every neighboring drone of the sender is draining
 )
 
 // state describes the sender's copy.

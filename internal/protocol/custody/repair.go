@@ -135,7 +135,7 @@ func (r *repairer) advanceCopy(c *Copy, now time.Duration) {
 	if r.isDraining && c.IsConfirmed() && now >= c.createdAt+drainMinAge {
 		r.setAssignment(c, c.assignment.withoutDrone(c.self))
 	}
-	isDue := c.needsPartner() && now >= c.retryAt || c.isWaiting && c.IsPrimary() && c.IsConfirmed()
+	isDue := c.needsOtherPrimary || c.needsPartner() && now >= c.retryAt || c.isWaiting && c.IsPrimary() && c.IsConfirmed()
 	if isDue || slices.ContainsFunc(c.holders, func(h *holder) bool { return c.awaitsAnswer(h) && now >= h.queryAt }) {
 		r.queue.addCopy(c)
 	}
@@ -210,9 +210,12 @@ func (c *Copy) needsHedge(scanCount uint64) bool {
 
 // serveCopy sends what the queued copy c needs, as far as the lanes allow.
 func (r *repairer) serveCopy(c *Copy, now time.Duration) {
-	if c.needsPartner() && now >= c.retryAt {
+	switch {
+	case c.needsOtherPrimary:
+		r.replaceStrandedPrimary(c)
+	case c.needsPartner() && now >= c.retryAt:
 		r.replacePartner(c, now)
-	} else if c.IsConfirmed() {
+	case c.IsConfirmed():
 		r.offerThirdCopy(c)
 	}
 	for _, h := range c.holders {

@@ -128,13 +128,27 @@ func TestDrainPassesAPartnerWithoutAnotherNeighbor(t *testing.T) {
 	s := newTestSwarm(t, 5, Tuning{})
 	s.storeOnFirstPair(5, 100)
 	leaving := s.drones[1]
-	s.Isolate(mesh.DroneID(0))
-	s.Connect(mesh.DroneID(0), leaving.Environment.Self.ID)
+	s.isolateLeaves(leaving.Environment.Self.ID, 0, 2)
 	leaving.Drain()
-	s.requireSettled(repairTimeout, 0, leaving)
+	s.requireSettled(repairTimeout, 10, s.drones[3:]...)
+	s.requireSettled(time.Second, 0, s.drones[:3]...)
+}
+
+// isolateLeaves leaves each of the drones at leafIndices a link only to hub.
+func (s *testSwarm) isolateLeaves(hub mesh.NodeID, leafIndices ...int) {
+	for _, index := range leafIndices {
+		s.Isolate(mesh.DroneID(index))
+		s.Connect(mesh.DroneID(index), hub)
+	}
+}
+
+func TestDrainEndsIfEveryNeighborIsALeaf(t *testing.T) {
+	s := newTestSwarm(t, 5, Tuning{})
+	s.storeOnFirstPair(5, 100)
+	s.isolateLeaves(mesh.DroneID(1), 0, 2, 3, 4)
+	s.drones[1].Drain()
+	s.requireSettled(repairTimeout, 0, s.drones[1])
 	s.requireSettled(time.Second, 10, s.drones...)
-	leaving.Crash()
-	s.requireSettled(repairTimeout, 10, s.drones[2:]...)
 }
 
 func TestSequenceIsOfferedAgainWithItsFirstCopy(t *testing.T) {

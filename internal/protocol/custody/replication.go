@@ -137,9 +137,13 @@ func (r *replicator) handleState(origin mesh.Peer, received *state) {
 func (r *replicator) applyState(c *Copy, origin mesh.Peer, received *state) {
 	c.isWaiting = c.isWaiting || received.flags&flagWaiting != 0
 	c.mayHaveOtherSet = c.mayHaveOtherSet || received.flags&flagOtherSet != 0
+	answerFlags := flagAnswer
 	if received.flags&flagLeaving != 0 {
 		if p := r.getPeer(origin.ID); p.Incarnation == 0 || p.Peer == origin { // the drain of an earlier incarnation has ended
 			p.leavingUntil = r.getNow() + confirmTimeout
+		}
+		if r.isStranded() {
+			answerFlags |= flagStranded
 		}
 	}
 	if received.assignment.isAbove(c.assignment) {
@@ -153,13 +157,16 @@ func (r *replicator) applyState(c *Copy, origin mesh.Peer, received *state) {
 	}
 	switch {
 	case received.flags&flagAsk != 0 && r.answerAsk(c, origin.ID, received):
-		r.sendRoundState(origin.ID, received.class, c, flagAnswer|flagHave, received.nonce)
+		r.sendRoundState(origin.ID, received.class, c, answerFlags|flagHave, received.nonce)
 	case received.flags&flagQuery != 0:
-		r.sendState(origin.ID, received.class, c, flagAnswer)
+		r.sendState(origin.ID, received.class, c, answerFlags)
 	case received.assignment != c.assignment && c.findHolder(origin.ID) == nil:
 		r.sendState(origin.ID, received.class, c, 0)
 	}
-	if received.flags&flagHave != 0 {
+	if r.isDraining && origin.ID == c.assignment.primary && received.flags&flagAnswer != 0 {
+		c.needsOtherPrimary = received.flags&flagStranded != 0 && len(c.selectUntried(r.rankCandidates())) > 0
+	}
+	if received.flags&flagHave != 0 && !c.needsOtherPrimary {
 		r.handleHave(c, origin.ID, received)
 	}
 	r.announceConfirmation(c)
