@@ -195,3 +195,20 @@ func TestTamperedLogEntryIsNotDelivered(t *testing.T) {
 	s.Run(time.Second)
 	require.Equal(t, []string{"original"}, s.readBodies(1))
 }
+
+// The limit is that of the unicast which repaired a missed flood in f8f3d34d.
+func TestHandheldThatMissedAnAllHandsMessageGetsItAgainPromptly(t *testing.T) {
+	for seed := range uint64(10) {
+		s, isDropped := newSwarm(t, seed, 2, 3), false
+		s.Filter = func(datagram harness.Datagram) bool {
+			isFirst := !isDropped && datagram.Protocol == mesh.ProtocolAllHands && datagram.Destination == mesh.HandheldID(2)
+			isDropped = isDropped || isFirst
+			return !isFirst
+		}
+		id := s.sendText(0, "all hands")
+		s.Run(2100 * time.Millisecond)
+		require.Equal(t, Delivered, s.getStatus(id).State, "seed %d", seed)
+		deliveryCount := s.drones[0].Environment.Counters["all_hands_deliveries"] + s.drones[1].Environment.Counters["all_hands_deliveries"]
+		require.EqualValues(t, 3, deliveryCount, "seed %d: two pushes and one repetition", seed)
+	}
+}

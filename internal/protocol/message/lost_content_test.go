@@ -10,6 +10,7 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/store"
+	"github.com/vuhara/swarmnet/internal/testbed/simulator/virtual"
 )
 
 // newBlockedSwarm returns a swarm in which "later" is Stored behind lostIDs, whose content the sender has lost and whose drones are unreachable.
@@ -99,4 +100,21 @@ func TestDeliveredMessageGetsNoOtherStateAfterTheLossOfItsRecords(t *testing.T) 
 	require.ErrorIs(t, err, ErrKeyConflict)
 	s.connectSenderFirst()
 	require.Equal(t, []string{"first", "second"}, s.readBodies(1))
+}
+
+// The sender restarts before, during and after the abandonment, and each drone that had the lost message has an empty disk.
+func TestWaitForALostMessageEndsAcrossARestart(t *testing.T) {
+	for restartDelay := 20 * time.Second; restartDelay < 56*time.Second; restartDelay += 2 * time.Second {
+		s, lostIDs := newBlockedSwarm(t, 1)
+		s.sendMayday(0, 1)
+		s.restartDrone(0, virtual.NewDisk())
+		s.restartDrone(1, virtual.NewDisk())
+		s.ConnectAll()
+		s.Run(restartDelay)
+		s.restartHandheld(0, nil)
+		s.Run(90 * time.Second)
+		require.Equal(t, []string{"later", "mayday"}, s.readBodies(1), "restartDelay %v", restartDelay)
+		require.False(t, s.handhelds[0].outbox.open.Has(lostIDs[0].Sequence))
+		s.requireAbandoned(lostIDs[0])
+	}
 }

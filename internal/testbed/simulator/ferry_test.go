@@ -123,8 +123,7 @@ func TestMessagesCrossAPartitionWithoutGPS(t *testing.T) {
 	t.Parallel()
 	parsed, err := scenario.Load(shuttleScenario)
 	require.NoError(t, err)
-	crossedCount, copyCount := startFixture(t, Config{Scenario: parsed, WrapNavigator: RemoveFix}).requireTimelyCrossings()
-	require.LessOrEqual(t, copyCount, 3*crossedCount) // signal levels choose more ferries than flight plans do
+	startFixture(t, Config{Scenario: parsed, WrapNavigator: RemoveFix}).requireFerryService()
 }
 
 func TestKnownIssueMessageMissesAFerryWithoutGPS(t *testing.T) {
