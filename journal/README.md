@@ -101,6 +101,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Processor time: the roofline, and why the swarm is far above it](cpu-roofline.md)
 - [Processor time on one host](processor-time.md)
 - [Archive: records that last for the mission](archive.md)
+- [Tombstones: the data files alone determine the archive](archive-tombstones.md)
 - [Disk reads of requests, and what counts as read](disk-reads.md)
 - [Absent peers must not fill the send buffer](absent-peers.md)
 - [Field mode](field-mode.md)

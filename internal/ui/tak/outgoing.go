@@ -130,7 +130,7 @@ func describeContent(content message.Content) string {
 		return string(content.Body)
 	case strings.HasPrefix(contentType, "image/"):
 		return "[A photo; the rescuer page shows it]"
-	case !strings.HasPrefix(contentType, client.ContentTypeBuiltInPrefix):
+	case !client.IsBuiltInType(contentType):
 		return fmt.Sprintf("[A file of the type %s; the rescuer page has it]", contentType)
 	}
 	return ""
