@@ -65,7 +65,7 @@ func SortMaydays(records []*Incident) {
 }
 
 // foldMaydays takes the maydays and cancellations of one person. Maydays share an incident if they have the same
-// audience, the same cancellation or none, and no closure lies between them.
+// audience, the same cancellation or none, and neither a closure nor the boundary of two assignments lies between them.
 func (f *folder) foldMaydays(topic []*event.Record) (incidents []*Incident) {
 	type groupKey struct {
 		audience     string
@@ -86,7 +86,7 @@ func (f *folder) foldMaydays(topic []*event.Record) (incidents []*Incident) {
 		start := 0
 		maydays = f.moveClosedFirst(maydays)
 		for index := range maydays {
-			if index == len(maydays)-1 || f.endsIncident(maydays[index], maydays[index+1:]) {
+			if index == len(maydays)-1 || f.endsIncident(maydays[index], maydays[index+1:]) || f.separatesAssignments(maydays[start:index+1], maydays[index+1:]) {
 				incidents, start = append(incidents, f.foldEmergency(maydays[start:index+1], key.cancellation)), index+1
 			}
 		}
@@ -115,16 +115,39 @@ func (f *folder) moveClosedFirst(maydays []*event.Record) []*event.Record {
 // action of either has named with it, or whose sender knew it to be open and that no action has named yet, because any other
 // may have an assignee of its own. A replaced action links nothing: a mayday between them that this handheld lacks may have separated them since.
 func (f *folder) endsIncident(mayday *event.Record, later []*event.Record) bool {
-	namesLater := func(action *event.Record) bool {
-		return slices.ContainsFunc(later, func(other *event.Record) bool { return f.isNamedBy(other.ID, action) })
+	own := []*event.Record{mayday}
+	if isClosure(f.getWinner(mayday.ID)) {
+		return !f.namesAcross(own, later)
 	}
-	winner := f.getWinner(mayday.ID)
-	if isClosure(winner) {
-		return !namesLater(winner)
+	if !slices.ContainsFunc(f.decisions[mayday.ID], isClosure) {
+		return false
 	}
-	isLinked := namesLater(winner) || slices.ContainsFunc(later, func(other *event.Record) bool { return f.isNamedBy(mayday.ID, f.getWinner(other.ID)) })
 	isContinued := slices.Contains(later[0].Except, mayday.ID) && !slices.ContainsFunc(later, func(other *event.Record) bool { return f.getWinner(other.ID) != nil })
-	return slices.ContainsFunc(f.decisions[mayday.ID], isClosure) && !isContinued && !isLinked
+	return !isContinued && !f.namesAcross(own, later) && !f.namesAcross(later, own)
+}
+
+// separatesAssignments reports whether the last of earlier and the next mayday that has an action have different
+// assignees, and no highest action names maydays on both sides. As with findings, two assignments never merge. An
+// assignee thus keeps its card even if it may not read the mayday whose closure separates the two at the posts.
+func (f *folder) separatesAssignments(earlier, later []*event.Record) bool {
+	isAssignment := func(action *event.Record) bool { return action != nil && action.Assignee != "" && !isClosure(action) }
+	first := f.getWinner(getLast(earlier).ID)
+	if !isAssignment(first) {
+		return false
+	}
+	next := slices.IndexFunc(later, func(mayday *event.Record) bool { return f.getWinner(mayday.ID) != nil })
+	if next < 0 || !isAssignment(f.getWinner(later[next].ID)) || f.getWinner(later[next].ID).AssigneeAddress == first.AssigneeAddress {
+		return false
+	}
+	return !f.namesAcross(earlier, later) && !f.namesAcross(later, earlier)
+}
+
+// namesAcross reports whether the highest action of one of maydays names one of others.
+func (f *folder) namesAcross(maydays, others []*event.Record) bool {
+	return slices.ContainsFunc(maydays, func(mayday *event.Record) bool {
+		winner := f.getWinner(mayday.ID)
+		return winner != nil && slices.ContainsFunc(others, func(other *event.Record) bool { return f.isNamedBy(other.ID, winner) })
+	})
 }
 
 // areMaydaysHandled reports whether an action names each of maydays, or one that is known to follow it.

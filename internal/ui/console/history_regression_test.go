@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -18,6 +19,13 @@ import (
 func TestFormerTeamMemberGivesItsLastCopyToThePosts(t *testing.T) {
 	runMission(t, func(m *mission) {
 		sender, holder, posts := m.nodes[1], m.nodes[2], []*commandPost{m.nodes[0], m.nodes[firstPost]}
+		var packetCount atomic.Int64 // from holder to the first post
+		m.checkDatagram = func(origin, destination mesh.NodeID, _ []byte) bool {
+			if origin == holder.self && destination == posts[0].self {
+				packetCount.Add(1)
+			}
+			return false
+		}
 		team := client.AddressTeamPrefix + holder.GetContact().Team
 		m.send(sender, "", client.Mayday{Text: "trapped"}, client.AddressCommandPost, team)
 		m.deliverAll()
@@ -34,53 +42,52 @@ func TestFormerTeamMemberGivesItsLastCopyToThePosts(t *testing.T) {
 		}
 		require.False(m.t, canReadText(holder, "", "after the move"))
 
-		countPackets := func(origin *commandPost) int64 {
-			var count atomic.Int64
-			m.checkDatagram = func(from, to mesh.NodeID, _ []byte) bool {
-				if from == origin.self && to == posts[0].self {
-					count.Add(1)
-				}
-				return false
-			}
-			for range 10 {
-				require.NoError(m.t, origin.log.RequestCatchUp(m.t.Context()))
-				time.Sleep(time.Second)
-			}
-			waitUntilIdle()
-			return count.Load()
-		}
 		m.connect(m.listNodes())
 		m.settle(100 * time.Second)
-		require.Less(m.t, countPackets(holder), int64(15), "a set that the post has whole is not compared again")
+		packetCount.Store(0)
+		for range 10 {
+			require.NoError(m.t, holder.log.RequestCatchUp(m.t.Context()))
+			time.Sleep(time.Second)
+		}
+		waitUntilIdle()
+		require.Less(m.t, packetCount.Load(), int64(15), "a set that the post has whole is not compared again")
 	})
 }
 
-// h3 lacks the private mayday, after which the posts separate the two incidents.
-func TestAssigneeKeepsItsCardBesideAReopenedMaydayOfTheSameSender(t *testing.T) {
-	runMission(t, func(m *mission) {
-		sender, post, assignee := m.nodes[1], m.nodes[0], m.nodes[3]
-		var ids []string
-		for _, address := range []string{allHands, client.AddressCommandPost, allHands} {
-			ids = append(ids, m.send(sender, "", client.Mayday{Text: "trapped"}, address))
-		}
-		m.deliverAll()
-		// Each action names the maydays that its post had at the time.
-		for index, response := range []client.Response{
-			{Status: client.ResponseClosed, MessageIDs: []string{ids[0], ids[2]}},
-			{Status: client.ResponseClosed, MessageIDs: ids[:2]},
-			{Status: client.ResponseAssigned, MessageIDs: ids[2:], Assignee: "h3", AssigneeAddress: "h3"},
-			{Status: client.ResponseAssigned, MessageIDs: ids[:2], Assignee: "h2", AssigneeAddress: "h2"},
-		} {
-			response.Sequence = uint32(index + 1)
-			body, err := json.Marshal(response)
-			require.NoError(m.t, err)
-			_, err = post.SendMessage(m.t.Context(), message.Request{Content: message.Content{Channel: message.AllHands, ContentType: client.ContentTypeResponse, Body: body}})
-			require.NoError(m.t, err)
-		}
-		m.deliverAll()
-		require.ElementsMatch(m.t, []string{"mayday h1 active assigned h2 trapped", "mayday h1 active assigned h3 trapped"}, summarizeIncidents(post.listIncidents("")))
-		require.Equal(m.t, []string{"mayday h1 active assigned h3 trapped"}, summarizeIncidents(listAssignments(assignee)))
-	})
+// h3 lacks the private mayday, whose closure separates the two incidents at the posts.
+func TestAssigneeKeepsItsCardBesideAnotherIncidentOfTheSameSender(t *testing.T) {
+	for _, closures := range [][][]int{{{0, 2}, {0, 1}}, {{1}}} { // the indexes of the maydays that each closure names
+		synctest.Test(t, func(t *testing.T) {
+			m := newMission(t)
+			sender, post, assignee := m.nodes[1], m.nodes[0], m.nodes[3]
+			var ids []string
+			for _, address := range []string{allHands, client.AddressCommandPost, allHands} {
+				ids = append(ids, m.send(sender, "", client.Mayday{Text: "trapped"}, address))
+			}
+			m.deliverAll()
+			// Each action names the maydays that its post had at the time.
+			responses := make([]client.Response, len(closures))
+			for index, named := range closures {
+				responses[index].Status = client.ResponseClosed
+				for _, maydayIndex := range named {
+					responses[index].MessageIDs = append(responses[index].MessageIDs, ids[maydayIndex])
+				}
+			}
+			for index, response := range append(responses,
+				client.Response{Status: client.ResponseAssigned, MessageIDs: ids[2:], Assignee: "h3", AssigneeAddress: "h3"},
+				client.Response{Status: client.ResponseAssigned, MessageIDs: ids[:2], Assignee: "h2", AssigneeAddress: "h2"},
+			) {
+				response.Sequence = uint32(index + 1)
+				body, err := json.Marshal(response)
+				require.NoError(t, err)
+				_, err = post.SendMessage(t.Context(), message.Request{Content: message.Content{Channel: message.AllHands, ContentType: client.ContentTypeResponse, Body: body}})
+				require.NoError(t, err)
+			}
+			m.deliverAll()
+			require.ElementsMatch(t, []string{"mayday h1 active assigned h2 trapped", "mayday h1 active assigned h3 trapped"}, summarizeIncidents(post.listIncidents("")))
+			require.Equal(t, []string{"mayday h1 active assigned h3 trapped"}, summarizeIncidents(listAssignments(assignee)), "closures=%v", closures)
+		})
+	}
 }
 
 // After a disk loss, two open maydays of one person can have the same clock.
