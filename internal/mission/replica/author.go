@@ -142,6 +142,7 @@ func (r *Replica) listOwnMaydayEvents(t *transaction, phone string) []*event.Rec
 }
 
 // prepareMayday makes a mayday or a cancellation name the latest mayday of each run that no cancellation has ended.
+// A cancellation then names the ended ones too, because a recipient may never get the earlier cancellation.
 func (r *Replica) prepareMayday(t *transaction, e *event.Event, request *message.Request, options Options) {
 	records := r.listOwnMaydayEvents(t, e.Phone)
 	slices.SortFunc(records, func(a, b *event.Record) int { return event.Compare(&b.Event, &a.Event) })
@@ -150,16 +151,19 @@ func (r *Replica) prepareMayday(t *transaction, e *event.Event, request *message
 		knownIDs = t.listLinkedIDs(e.GetTopic())
 	}
 	earlierIDs := slices.DeleteFunc(knownIDs, func(id message.ID) bool { return id.Sender.ID != r.self || t.getEvent(id) != nil })
+	var endedIDs []message.ID
 	for _, record := range records {
 		switch {
 		case record.Kind == event.KindPosition && e.Kind == event.KindCancellation:
 			e.PositionID = cmp.Or(e.PositionID, record.ID)
 		case record.Kind == event.KindMayday && !slices.ContainsFunc(records, func(other *event.Record) bool { return other.Cancels(&record.Event) }):
 			earlierIDs = append(earlierIDs, record.ID)
+		case record.Kind == event.KindMayday && e.Kind == event.KindCancellation:
+			endedIDs = append(endedIDs, record.ID)
 		}
 	}
 	var latestIDs ordered.Map[mesh.Peer, message.ID]
-	for _, id := range earlierIDs {
+	for _, id := range slices.Concat(earlierIDs, endedIDs) {
 		if id.Sequence > latestIDs.Get(id.Sender).Sequence && (latestIDs.Len() < maxNamedRuns || latestIDs.Has(id.Sender)) {
 			latestIDs.Set(id.Sender, id)
 		}

@@ -144,3 +144,22 @@ func TestTeamMoveRegroupsAFindingThatIsOtherwiseUnchanged(t *testing.T) {
 		require.Len(m.t, listAllIncidents(sender, ""), 1)
 	})
 }
+
+func TestSecondCancellationEndsAMaydayWhoseFirstIsLost(t *testing.T) {
+	runMission(t, func(m *mission) {
+		sender := m.nodes[1]
+		m.send(sender, "", client.Mayday{Text: "trapped"}, allHands)
+		m.deliverAll()
+		m.send(sender, "", client.Mayday{Cancel: true}, allHands)
+		waitUntilIdle()
+		m.restart(sender) // the second cancellation is in another stream
+		m.send(sender, "", client.Mayday{Cancel: true}, allHands)
+		sent := sender.listSent()
+		m.deliver(sent[len(sent)-1], m.nodes[0])
+		m.revoke(1)
+		m.deliverAll()
+		for _, p := range m.listNodes() {
+			m.requireNothingOpen(p)
+		}
+	})
+}
