@@ -59,6 +59,9 @@ type Delivery struct {
 	Flag DeliveryFlag `json:"flag,omitempty"`
 	// WasEarly marks a message that has now taken its place in order. An earlier entry with the same ID has FlagEarly.
 	WasEarly bool `json:"was_early,omitempty"`
+	// MayBeRepeat marks a message that is older than the handheld's disk, and that an earlier disk may have had if there was one.
+	// Unlike one with FlagMaybeRepeat, it is in the ordered list.
+	MayBeRepeat bool `json:"maybe_repeat,omitempty"`
 }
 
 // GetShownTime returns the time at which the message was sent, or that of its arrival if the sender's clock is ahead.

@@ -83,6 +83,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Switching off the heuristics of messages, custody and routing](message-ablation.md)
 - [A smaller message core](message-core.md)
 - [Exact receipts, flags, and cursors without a clock](exact-receipts.md)
+- [A repeat after a disk loss that nothing shows](unwitnessed-disk-loss.md)
 - [Delivery without a path: ferries](ferry.md)
 - [One all-hands log on the drones](all-hands-log.md)
 - [One repair path: set reconciliation](setsync.md)
@@ -113,11 +114,13 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Previews, job records and reports](previews.md)
 - [One handheld for a team's phones](phones.md)
 - [A status describes the person, not the handheld](persons-not-handhelds.md)
+- [Callsigns after a lost disk](callsigns-after-a-lost-disk.md)
 - [The pages: one keyed renderer, and state with one owner](page-rendering.md)
 - [The incident log: a cursor over the inbox, and responses as messages](incident-log.md)
 - [Open state: one incident log on every handheld](open-state.md)
 - [The mission log: events, a fold and one repair path](mission-log.md)
 - [An independent check of the mission log](mission-log-check.md)
+- [A cancellation and a mayday that follow a lost disk](intents-after-a-lost-disk.md)
 - [Findings: probability, batches and the review grid](finding-triage.md)
 - [A new command post catches up](command-post-catch-up.md)
 - [One report per watched image, and a table that stays whole](watched-directory.md)

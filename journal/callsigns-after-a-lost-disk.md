@@ -13,10 +13,12 @@
 | Show a new phone nothing private until a post has answered | Rejected. A first start out of a post's reach looks the same |
 | **Replicate the fact that a callsign is used, and restore the invariant when it returns** | Chosen. Nothing that is filed under a callsign changes |
 
-A pairing is a status event for the posts and the team, so a repair brings it before any mayday. No message carries it. Its ID is a hash of the callsign and the time of the pairing, so each start adds the events of all records again, which also covers earlier formats.
+A pairing is a status event for the posts and the team. No message carries it. Its ID is a hash of the callsign and the time of the pairing, so each start adds the events of all records again, which also covers earlier formats.
 A private message to an unknown callsign is the second evidence, and needs no post. The price is that a message which precedes a first pairing makes that pairing ask for `same_person`.
 
 If the evidence comes after a new person has taken the callsign, that phone is renumbered. Revoking it was rejected: a rescuer would lose the mayday button without having done anything.
+
+I expected a repair to bring that event before any mayday, because status sets go first. But eight sets are compared at once, and in 2 of 20 runs the new person's cancellation ended the former one's mayday. It is now completed only after a whole comparison with a post.
 
 A message renumbers a phone only if its monotonic age shows it to be older than the disk. I first meant to use `sent_at` when a holder has restarted. A sender with a slow clock would then have renumbered a rightful holder.
 

@@ -33,5 +33,5 @@ A position has no safe side, so the stored mayday wins, as the likelier history,
 
 ## Cost
 
-One record for each mayday or cancellation until the first comparison, in the write of its message. No packet type and no duration constant. `replica/author.go` lost 55 lines to `replica/intent.go`, which has 165.
+One record for each mayday or cancellation until the first comparison, in the write of its message. No packet type and no duration constant. `replica/author.go` lost 45 lines to `replica/intent.go`, which has 190.
 800 random histories pass (`-histories 800`); their images are put back without a mark, and their clocks step by hours.

@@ -46,6 +46,12 @@ func (r *PhoneRegistry) reserveAddressees(delivery message.Delivery) {
 	}
 }
 
+// isNewPerson implements replica.Config.IsNewPerson. It also holds for a callsign that is no longer paired.
+func (r *PhoneRegistry) isNewPerson(callsign string) bool {
+	paired := (*r.phones.Load())[identity.FoldCallsign(callsign)]
+	return callsign != "" && (paired == nil || paired.IsNewPerson)
+}
+
 // findRecipient returns the phone that may read what delivery addresses to callsign, or nil.
 func (r *PhoneRegistry) findRecipient(callsign string, delivery message.Delivery) *Phone {
 	if phone := r.findAddressee(callsign, delivery.Cursor); phone != nil && (!phone.IsNewPerson || !delivery.PredatesDisk) {

@@ -13,7 +13,7 @@ import (
 )
 
 // KindPairing says that its author has given the callsign Phone to a person. It is a status event without roots, so a
-// repair brings it before that person's maydays. No message carries it, and the fold ignores it.
+// repair usually brings it before that person's maydays. No message carries it, and the fold ignores it.
 const KindPairing Kind = "pairing"
 
 // NewPairing returns the event of a phone of handheld. Its ID follows from the arguments, so each start can add it again.

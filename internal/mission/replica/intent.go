@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"encoding/json"
+	"maps"
 	"slices"
 	"time"
 
@@ -42,6 +43,8 @@ type intent struct {
 	// isRecovered marks an intent of an earlier run. An image of the disk may have been put back since, so an
 	// event that this disk lacks may also be later than the intent.
 	isRecovered bool
+	// deferredIDs holds the maydays for which a new person's cancellation waits, because they may be a former holder's.
+	deferredIDs []message.ID
 }
 
 // intentTable holds the intents by their keys.
@@ -98,8 +101,20 @@ func (r *Replica) recordIntent(record *event.Record, request message.Request, op
 	return append(operations, store.Operation{Key: key, Value: encodeJSON(added), IsUrgent: request.Urgent})
 }
 
-// markCaughtUp follows a complete comparison with a command post. Its write includes the events of that comparison.
+// markCaughtUp follows each complete comparison with a command post. Its steps follow the events of that comparison, so
+// DropIntents has been called if one of them is another holder's pairing.
 func (r *Replica) markCaughtUp() {
+	for _, key := range slices.Sorted(maps.Keys(r.intents.byKey)) {
+		sent := r.intents.byKey[key]
+		for _, id := range sent.deferredIDs {
+			r.enqueue(input{done: func() {
+				if r.intents.byKey[key] != nil {
+					r.sendCompletion(sent, id)
+				}
+			}})
+		}
+		sent.deferredIDs = nil
+	}
 	if r.intents.isCaughtUp {
 		return
 	}
@@ -136,10 +151,18 @@ func (r *Replica) completeCancellation(step *input) {
 	if sent == nil || sent.isRecovered && mayday.Clock >= sent.Clock {
 		return
 	}
-	if cancellation, _, _ := event.Describe(sent.Content); !slices.Contains(cancellation.Except, mayday.ID) {
+	if r.config.IsNewPerson != nil && r.config.IsNewPerson(mayday.Phone) {
+		sent.deferredIDs = append(sent.deferredIDs, mayday.ID)
+	} else {
+		r.sendCompletion(sent, mayday.ID)
+	}
+}
+
+func (r *Replica) sendCompletion(sent *intent, maydayID message.ID) {
+	if cancellation, _, _ := event.Describe(sent.Content); !slices.Contains(cancellation.Except, maydayID) {
 		request := message.Request{Content: sent.Content, Recipients: sent.Recipients, Groups: sent.Groups, Address: sent.Address, IncludesSender: sent.IncludesSender}
 		request.Body = setFields(request.Body, []string{"except"}, nil)
-		r.config.Send(request, Options{KnownMaydayIDs: []string{mayday.ID.String()}, Names: []message.ID{mayday.ID}})
+		r.config.Send(request, Options{KnownMaydayIDs: []string{maydayID.String()}, Names: []message.ID{maydayID}})
 	}
 }
 

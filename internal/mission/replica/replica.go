@@ -49,6 +49,8 @@ type Config struct {
 	Acknowledge func(cursor uint64) bool
 	// Send passes request through Prepare, and sends it.
 	Send func(request message.Request, options Options)
+	// IsNewPerson, unless it is nil, reports whether phone was paired as a person who has had no earlier phone.
+	IsNewPerson func(phone string) bool
 }
 
 // Change says that an event or its body is new.

@@ -22,12 +22,13 @@ func listTexts(deliveries []client.Delivery) (texts []string) {
 func TestFlaggedMessagesAreBesideTheListAndReachEveryClientCall(t *testing.T) {
 	f := newFixture(t, inprocess.Options{Adapt: inprocess.FlagByText})
 	ctx, recipient := inprocess.NewContext(t), f.Connect(inprocess.Bravo1)
-	texts := []string{"plain", "late", "early", inprocess.WasEarlyText, "maybe_repeat"}
+	texts := []string{"plain", "late", "early", inprocess.WasEarlyText, "maybe_repeat", inprocess.ListedRepeatText}
 	for _, text := range texts {
 		deliverContent(t, f.Connect(inprocess.Alpha1), "h2", client.Content{Text: text})
 	}
 	page := decodeResponse[client.InboxPage](t, f.sendRequest("GET", "/v1/handhelds/h2/inbox", ""), http.StatusOK)
-	require.Equal(t, []string{"plain", inprocess.WasEarlyText}, listTexts(page.Deliveries))
+	require.Equal(t, []string{"plain", inprocess.WasEarlyText, inprocess.ListedRepeatText}, listTexts(page.Deliveries))
+	require.True(t, page.Deliveries[2].MayBeRepeat)
 	require.True(t, page.Deliveries[1].WasEarly)
 	require.Len(t, page.Repeats, 3)
 	for _, delivery := range page.Repeats {

@@ -164,6 +164,9 @@ func formatDelivery(delivery client.Delivery) string {
 	if delivery.Flag != "" {
 		heading += " [" + delivery.Flag.GetLabel() + "]"
 	}
+	if delivery.MayBeRepeat {
+		heading += " [" + client.FlagMaybeRepeat.GetLabel() + "]"
+	}
 	if delivery.WasEarly {
 		heading += " [shown before, now in order]"
 	}

@@ -37,6 +37,7 @@ interface Delivery<Data = any> extends Content<Data> {
   to?: Contact[];
   flag?: "late" | "early" | "maybe_repeat";
   was_early?: boolean;
+  maybe_repeat?: boolean;
   channel?: string;
   sent_at: string;
   received_at: string;

@@ -85,9 +85,10 @@ export function formatDirection(origin, target) {
 }
 
 /** Says what is unusual about the order or the age of a received message, or returns "". @param {Delivery} delivery */
-export function formatCaution({ flag, sent_at: sentAt, received_at: receivedAt }) {
-  const order = flag && { late: "Arrived after later messages", early: "Earlier messages are missing", maybe_repeat: "May have been shown before" }[flag];
-  return joinParts(order, Date.parse(receivedAt) - Date.parse(sentAt) > DELAY_THRESHOLD_MS && `Sent at ${formatTime(sentAt)}, arrived at ${formatTime(receivedAt)}`);
+export function formatCaution({ flag, maybe_repeat: mayBeRepeat, sent_at: sentAt, received_at: receivedAt }) {
+  const labels = { late: "Arrived after later messages", early: "Earlier messages are missing", maybe_repeat: "May have been shown before" };
+  return joinParts(flag && labels[flag], mayBeRepeat && labels.maybe_repeat,
+    Date.parse(receivedAt) - Date.parse(sentAt) > DELAY_THRESHOLD_MS && `Sent at ${formatTime(sentAt)}, arrived at ${formatTime(receivedAt)}`);
 }
 
 /** @param {Content} content */
