@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/identity"
-	"github.com/vuhara/swarmnet/internal/protocol/custody"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
 )
 
@@ -80,14 +80,17 @@ func TestNewSendersAndUrgentMessagesStayWithinTheBoundsOfOpenDeliveries(t *testi
 		{true, 8, 180, maxCustodyDeliveries * 3 / 2},
 		{true, 230, 230, maxCustodyDeliveries * 2},
 	} {
-		drone := newLargeMissionSwarm(t, enrolledCount, 0).drones[0]
+		s := newLargeMissionSwarm(t, enrolledCount, 0)
 		for number := range load.messageCount {
 			id := ID{mesh.Peer{ID: mesh.HandheldID(0), Incarnation: mesh.Incarnation(number % load.senderCount)}, uint64(1 + number)}
 			e := &envelope{id: id, urgent: load.isUrgent, audience: appendRanges(nil, team), isUnicast: true}
-			drone.takeCustody(e, &custody.Item{Protocol: mesh.ProtocolMessage, ID: id.String(), Origin: id.Sender.ID, Body: e.appendTo(nil), IsUrgent: load.isUrgent}, 0)
+			s.drones[0].handleDatagram(id.Sender, e.appendTo(wire.Buffer{kindSubmit}.Duration(0).Duration(0).Size(0)))
 		}
-		require.LessOrEqual(t, drone.deliveryCount, load.maxDeliveryCount, "load %+v", load)
-		require.Greater(t, drone.deliveryCount, load.maxDeliveryCount-enrolledCount, "load %+v", load)
+		s.waitUntil("the partner has every copy", func() bool { return s.drones[1].GetHeldCount() == s.drones[0].GetHeldCount() })
+		for _, drone := range s.drones {
+			require.LessOrEqual(t, drone.deliveryCount, load.maxDeliveryCount, "load %+v", load)
+			require.Greater(t, drone.deliveryCount, load.maxDeliveryCount-enrolledCount, "load %+v", load)
+		}
 	}
 }
 
