@@ -181,3 +181,29 @@ func TestMessageIsStoredOnceTheRecipientOfItsPredecessorHasIt(t *testing.T) {
 	require.Equal(t, []mesh.NodeID{mesh.HandheldID(2)}, s.waitForState(second, Stored).Undelivered)
 	require.Equal(t, Queued, s.getStatus(first).State)
 }
+
+func TestPredecessorOnOtherDronesCostsNoFloods(t *testing.T) {
+	s := newSplitStreamSwarm(t)
+	s.Connect(mesh.DroneID(4), mesh.DroneID(1))
+	s.Connect(mesh.DroneID(4), mesh.DroneID(2))
+	s.Run(time.Minute + 5*time.Second)
+	for _, drone := range s.drones {
+		require.Zero(t, drone.Environment.Counters["message_mark_queries"])
+	}
+	s.ConnectAll()
+	s.waitUntilIdle()
+	require.Equal(t, []string{"first", "second"}, s.readBodies(1))
+}
+
+// The lost disk's list may have had the second message: a later one from a new disk of the sender makes it join.
+func TestMessageIsLateIfALostDiskHadItsSuccessor(t *testing.T) {
+	s := newSplitStreamSwarm(t)
+	s.Connect(mesh.HandheldID(1), mesh.DroneID(2))
+	s.Run(2 * blockedTimeout)
+	require.Equal(t, []string{"second (early)"}, s.readBodies(1))
+	s.restartHandheld(1, virtual.NewDisk())
+	s.ConnectAll()
+	s.waitUntilIdle()
+	require.Len(t, s.readBodies(1), 1)
+	require.Contains(t, []string{"first (late)", "first (maybe_repeat)"}, s.readBodies(1)[0])
+}

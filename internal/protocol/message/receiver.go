@@ -148,7 +148,7 @@ func (r *receiver) selectFlag(current *arrival) Flag {
 		return FlagMaybeRepeat
 	case current.delivery.IsRepeat: // it is beside the list anyway
 		return ""
-	case r.inbox.isBehindList(&current.delivery, current.provenance):
+	case r.inbox.isBehindList(&current.delivery, current.provenance) || r.isBehindLostList(current):
 		return FlagLate
 	case r.isEarly(current):
 		return FlagEarly

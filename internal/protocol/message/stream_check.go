@@ -42,7 +42,7 @@ type diskLoss struct {
 	origin         diskOrigin
 	startCounter   uint64                // of Environment.Run, which only a peer's evidence raises
 	hasLostEntries bool                  // a mark has shown it, or this is the first run after a restore
-	lostSpans      map[mesh.Peer]spanSet // the marks of the streams in which a lost disk had the checked message
+	lostSpans      map[mesh.Peer]spanSet // the marks of the streams in which a lost disk had the checked message or a later one
 }
 
 func (r *receiver) hasLostDisk() bool { return r.hasLostEntries || r.Run.Counter != r.startCounter }
@@ -50,6 +50,12 @@ func (r *receiver) hasLostDisk() bool { return r.hasLostEntries || r.Run.Counter
 // mayBeRepeat reports whether a lost disk had current, or may have had it from a holder that is out of touch with the present ones.
 func (r *receiver) mayBeRepeat(current *arrival) bool {
 	return r.lostSpans[current.id.Sender].contains(current.id.Sequence) || r.hasLostDisk() && r.mayHaveBeenDelivered(current)
+}
+
+// isBehindLostList reports whether a lost disk had a later message of the stream of current.
+func (r *receiver) isBehindLostList(current *arrival) bool {
+	spans := r.lostSpans[current.id.Sender]
+	return spans.findIndex(current.id.Sequence) < len(spans)
 }
 
 // predatesDisk needs no time of day. It reports false if the holder has restarted, because the age is then unknown.
@@ -196,9 +202,13 @@ func (r *receiver) retryChecked() {
 func (r *receiver) handleMarks(origin mesh.NodeID, replies []summary) {
 	for _, reply := range replies {
 		check := r.checks.pending.Get(reply.id.Sender)
-		if origin.IsDrone() && reply.verdict == verdictDelivered && reply.recipient == r.Self.ID && check != nil &&
-			reply.getSpan().contains(check.first.Sequence) && !r.inbox.contains(check.first) {
-			r.hasLostEntries, r.lostSpans[reply.id.Sender] = true, r.lostSpans[reply.id.Sender].addSpan(reply.getSpan())
+		if !origin.IsDrone() || reply.verdict != verdictDelivered || reply.recipient != r.Self.ID || check == nil {
+			continue
+		}
+		named := reply.getSpan()
+		if named.contains(check.first.Sequence) && !r.inbox.contains(check.first) ||
+			named.last > check.first.Sequence && !r.inbox.contains(ID{reply.id.Sender, named.last}) {
+			r.hasLostEntries, r.lostSpans[reply.id.Sender] = true, r.lostSpans[reply.id.Sender].addSpan(named)
 		}
 	}
 }
