@@ -62,7 +62,6 @@ type trackedJob struct {
 	isAccepted    bool
 	asksForReport bool
 	refusedAt     *atomic.Pointer[time.Duration] // see offeredJob
-	reportID      string                         // of the latest survivor report
 	outcomeDigest *string                        // nil until the job has finished
 	// finishedInStart is the value of Driver.startCount when the outcome was recorded.
 	finishedInStart int
@@ -83,6 +82,7 @@ type Driver struct {
 	startCount     int
 	jobs           ordered.Map[string, *trackedJob]
 	unacknowledged ordered.Map[string, struct{}]
+	automaticIDs   ordered.Map[string, struct{}] // of the recorded reports and notices, which a restarted handheld may name again
 	inboxCursor    uint64
 	isCommandPost  bool
 	nextOpenAt     time.Duration
@@ -104,8 +104,8 @@ func (d *Driver) Restore(event history.Event) {
 		tracked.finishedInStart = d.startCount
 	case event.Kind == history.MessageSubmitted:
 		d.unacknowledged.Set(event.Message, struct{}{})
-		if tracked != nil {
-			tracked.reportID = event.Message
+		if tracked != nil || slices.Equal(event.Recipients, []mesh.NodeID{d.Handheld}) {
+			d.automaticIDs.Set(event.Message, struct{}{})
 		}
 	case event.Kind == history.MessageAcknowledged, event.Kind == history.MessageRejected:
 		d.unacknowledged.Delete(event.Message)
@@ -249,8 +249,9 @@ func (d *Driver) ObserveJob(status job.Status) {
 	d.recordEvent(event, finishedAt)
 }
 
-// ObserveSent records the acknowledgement of a message that the driver sent.
+// ObserveSent records the acknowledgement of a message that the driver sent, and the submission of a notice.
 func (d *Driver) ObserveSent(status message.Status) {
+	d.observeNotice(status)
 	if status.State == message.Pending || status.State == message.Queued {
 		return
 	}
@@ -261,6 +262,17 @@ func (d *Driver) ObserveSent(status message.Status) {
 		d.recordEvent(history.Event{Kind: history.MessageRejected, Message: id, Reason: new(status.Detail)}, d.Now())
 	}
 	d.unacknowledged.Delete(id)
+}
+
+// observeNotice records a message that the handheld writes to its own inbox, such as the notice of a lost message.
+func (d *Driver) observeNotice(status message.Status) {
+	isNotice := strings.HasPrefix(status.IdempotencyKey, service.AutomaticKeyPrefix) && slices.Equal(status.Recipients, []mesh.NodeID{d.Handheld}) &&
+		!strings.HasPrefix(status.ContentType, client.ContentTypeInternalPrefix) && !status.IsRepeat
+	if isNotice && !d.automaticIDs.Has(status.ID.String()) {
+		d.recordEvent(history.Event{
+			Kind: history.MessageSubmitted, Message: status.ID.String(), Recipients: status.Recipients, Digest: getDigest(status.Body), Urgent: new(status.Urgent),
+		}, d.Now())
+	}
 }
 
 // ObserveDelivery records an entry of the handheld's inbox, unless it is an internal message, which no client sends or reads.

@@ -35,10 +35,10 @@ func (d *Driver) isReportDue(status job.Status) bool {
 }
 
 // observeReport records the survivor report that the handheld sends for a job of the driver. After a
-// restart the handheld may name the same message again.
+// restart the handheld may name the same message again, and after a rollback an earlier one.
 func (d *Driver) observeReport(sent service.SentReport) {
 	tracked := d.jobs.Get(sent.Job.String())
-	if tracked == nil || tracked.reportID == sent.ID.String() {
+	if tracked == nil || d.automaticIDs.Has(sent.ID.String()) {
 		return
 	}
 	event := history.Event{
