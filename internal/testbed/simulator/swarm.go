@@ -246,6 +246,7 @@ func (s *Swarm) runAndPoll(timeout time.Duration, tickPeriod int, condition func
 func (s *Swarm) runTick() {
 	s.tickCount++
 	if len(s.shards) == 1 {
+		s.indexEvidence(s.tickCount - 1) // what was recorded since that tick, as at the end of a pause
 		s.shards[0].runTick()
 		s.collectEvidence()
 	} else {
