@@ -39,12 +39,10 @@ The aim was that each redesign leaves fewer states than it found. By these count
 
 ## Random runs that failed and are not explained
 
-A change of the code shifts a seed's random numbers, so these seeds reproduce only near the named commit.
+A change of the code shifts a seed's random numbers, so these seeds reproduce only near the named commit. The seven failed seeds of `simulate --seeds` [are explained](failed-trials.md).
 
 | Generator | Seeds | What is known |
 |---|---|---|
-| `simulate --seeds`, 31fa151c | 400935, 403237, 403477, 404185 of 5,500 | All have stale handheld disks or stream faults. Later fixes of the receipts may cover some |
-| `simulate --seeds`, near 4b79d3b5 | 50550, 51005, 51802 of 2,000 | Job copies left on drones; a full all-hands log; a report that the driver recorded out of order, which is a fault of the testbed |
 | `console.TestRandomHistoriesConverge` | 4 of 4,600, then 1 of 720 | Three have probable fixes. In 3094, only a former team member had a position event. The last one's log was lost. A seed does not repeat its history exactly |
 
 ## A test that passes by the luck of its seed

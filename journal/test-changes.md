@@ -357,3 +357,17 @@ The changed tests follow the new contract, in which `restore` judges a copy, but
 | `TestRestoreTakesACopyDuringWhichTheStoreStarted…` | It would pass if all 30 copies were refused | Some must be accepted, without any error |
 | Three tests of a backup over a newer store | Weaker: they no longer checked that the error names the remedy | They do |
 | `TestSlowBackupOfABusyStore…` in `snapshot_test.go` | It takes over the known issue's demand that no copy is incomplete, for `backup`. A file-by-file copy can still be incomplete | Unchanged |
+
+## Messages and custody, from f8f3d34d to 594a3575
+
+A model that wrote none of the redesigns restored the tests that they had deleted or weakened.
+
+| Test | Verdict | Now |
+|---|---|---|
+| `TestLocatedPredecessorCostsNoFurtherFloods` | Deleted without a successor | `TestPredecessorOnOtherDronesCostsNoFloods` has the same swarm and duration. Stricter: no drone may flood at all |
+| `TestWaitForALostMessageEndsAcrossARestart` | Its successor had no mayday and no wiped drones | Restored, with restarts from 20 s instead of 30 s. The sender loses only the content: without any record it no longer waits, and has nothing to abandon |
+| `TestDrainPassesAPartnerWithoutAnotherNeighbor` | Weaker, and it hid a regression: with two leaves, both copies could end on drones that the landing cuts off | Restored with both leaves and the same limits, after [a fix](failed-trials.md#a-drain-that-left-its-copies-on-leaves) |
+| `TestNewSendersAndUrgentMessagesStay…` | Weaker: it called `takeCustody`, and looked at one drone | Submissions are datagrams, and both drones have the old bounds. **The senders are still synthetic.** With real ones and teams of 2,499 it passes, but takes 135 s of processor time, mostly in `serveTasks`, which visits every stream of each absent recipient. When they sent all at once, one load exceeded its bound by 1.6%; probably both drones admitted messages at the same time |
+| `TestRevocationReleasesCopiesWithoutClaimingDelivery` | Weaker: it looked at one drone's log | Both logs must empty while both messages are `stored`. One drone's revocation no longer releases the other's entry, since a drone deletes only for a bulletin that it has verified; the test now requires that |
+| `TestMessagesCrossAPartitionWithoutGPS` | Weaker: 3 copies for each message instead of 2 | Restored to 2; its seed needs 1.91. On seeds 2 to 7, f8f3d34d needs 1.82 to 2.83 (2.38 in all), and this version 1.65 to 2.91 (2.24). So there is no regression, but the bound holds for this seed only, and a change of the random numbers can break it. Each version fails the timing on one of seeds 1 to 8, as the known issue says |
+| `TestHandheldThatMissedAFloodGetsAUnicast…` | Deleted with the unicast, and nothing limited the time of the repair | `TestHandheldThatMissedAnAllHandsMessageGetsItAgainPromptly` has the same 2.1 s until `delivered` and the same single repetition, on 10 seeds |
