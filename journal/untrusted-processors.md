@@ -81,3 +81,23 @@ Its peak memory rose from 65 to 77 MB, and the job p99 was 428 and 441 ms agains
 ## Size
 
 The mechanism adds 1058 lines in files of its own, without tests, and removes none. It has five new packet types and seven duration constants.
+
+## A required share under saturation
+
+**Problem.** The figures above had an oracle: the simulator's checksum kind called exactly the wrong results empty, so they were always repeated first. In a real search most results find nobody.
+Now nine right results in ten count as empty too. At the peak's load per drone that changed nothing, but on saturated drones 1% of the repeats ran, and a faulty drone could escape.
+
+Six hovering drones, 12 handhelds, 40 KB jobs of 200 ms, 100 s; one drone flips activations in one scan of ten from 5 s on. Seeds 1 to 4.
+
+| Jobs a second | Version | Excluded at, s | Wrong results | Share repeated |
+|---|---|---|---|---|
+| 12 (the peak's load) | Before | 7.6; 6.8; 6.1; 5.5 | 0; 0; 0; 2 | 94 to 100% |
+| 12 | After | 8.7; 5.2; 5.7; 5.4 | 1; 0; 1; 0 | 97 to 100% |
+| 36 (saturated) | Before | Never; 102; 44; never | 28; 48; 19; 54 | 1% |
+| 36 | After | 34; 28; 34; 27 | 10; 11; 17; 9 | 5% |
+
+Three changes, whose separate gains were not measured: after 19 drops a repeat takes the rank of a standard job; a dispute's third scan has that rank too, where it used to starve behind the jobs;
+and the known image is scanned after every ten scans. All exclusions now come within the minute for which results are doubted. Only 2 to 8 of the wrong results were corrected, and the report does not count doubts.
+Without a fault, saturated drones finish 2,864 and 2,868 jobs instead of 2,982 and 2,992, and none misses its deadline. The job p99 of 20 s of `small-host` is 421 and 430 ms, against 473 and 429.
+
+A share of a half would keep the 30 s target for any fault, but costs a third of the capacity. **Wrong guess:** the first version reached only 2.4%, because the excluded drone went on as a standby, and its neighbors had no idle time for its repeats. Its required ones now get the same rank there.

@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	// No repeat starts while a drone has maxDisputes, and it does at most maxThirdScans for others. Each holds an input.
+	// No idle repeat starts while a drone has maxDisputes, and no required one at twice as many. It does at most
+	// maxThirdScans for others, and likewise twice as many that are no idle work. Each holds an input.
 	maxDisputes, maxThirdScans = 4, 4
 	// A dispute ends without a majority after maxDisputeRounds, each of which asks one neighbor or waits for one.
 	// It ends after maxRoutineRounds if it has no output at all against the committed one.
@@ -30,9 +31,10 @@ type dispute struct {
 	stream     *transfer.Outgoing
 	roundCount int
 	roundEndAt time.Duration
+	isRequired bool // see maxDroppedRepeats
 }
 
-// isRoutine reports that nothing speaks against the result so far. The scan is then idle work, like any repeat.
+// isRoutine reports that nothing speaks against the result so far. Unless it is required, the scan is then idle work, like any repeat.
 func (d *dispute) isRoutine() bool { return d.own.whole == nil && len(d.outputs) == 0 }
 
 // thirdScan is a scan that this drone does for a neighbor's dispute.
@@ -96,7 +98,7 @@ func (v *verifier) startRound(d *dispute, now time.Duration) {
 	d.asked, d.roundEndAt = append(d.asked, third), now+v.getRoundDuration(d.recentScan, len(d.input))
 	d.stream = v.config.Transfers.Send(third, transfer.WrapBlob(d.input), d.roundEndAt)
 	request := d.work.AppendTo(v.beginMessage(typeScanRequest, d.id).Fixed64(v.buildID).Text(d.kind))
-	v.sendMessage(third, request.Size(len(d.input)).Uint(uint64(d.stream.ID)).Bool(d.isRoutine()))
+	v.sendMessage(third, request.Size(len(d.input)).Uint(uint64(d.stream.ID)).Bool(d.isRoutine() && !d.isRequired))
 }
 
 func (v *verifier) endDispute(d *dispute) {
@@ -123,14 +125,15 @@ func (s *thirdScan) stop() {
 func (v *verifier) handleScanRequest(origin mesh.NodeID, id ID, hasHadJob bool, reader *wire.Reader) {
 	buildID, scan := reader.Fixed64(), &recentScan{id: id, kind: reader.Text(), work: ReadWork(reader)}
 	sizeBytes, stream, rank := reader.Count(MaxInputBytes), transfer.StreamID(reader.Uint()), int64(IdleRank)
-	if isRoutine := reader.Bool(); !isRoutine {
-		rank--
+	maxScanCount := maxThirdScans
+	if isIdleWork := reader.Bool(); !isIdleWork {
+		rank, maxScanCount = v.getCheckRank(), 2*maxThirdScans
 	}
 	sendAnswer := func(output []byte) { v.sendMessage(origin, append(v.beginMessage(typeScanAnswer, id), output...)) }
 	if reader.Err() != nil || sizeBytes == 0 {
 		return
 	}
-	if hasHadJob || buildID != v.buildID || !v.offersKind(scan.kind) || !v.runner.IsRepeatable(scan.kind, scan.work) || len(v.thirdScans) >= maxThirdScans {
+	if hasHadJob || buildID != v.buildID || !v.offersKind(scan.kind) || !v.runner.IsRepeatable(scan.kind, scan.work) || len(v.thirdScans) >= maxScanCount {
 		sendAnswer(nil)
 		return
 	}

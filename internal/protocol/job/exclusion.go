@@ -11,6 +11,8 @@ import (
 const (
 	// knownScanInterval bounds how long a lasting fault goes unnoticed on a drone whose results nobody repeats.
 	knownScanInterval = 15 * time.Second
+	// maxScansPerKnownScan does the same for a fault that strikes at random, which a busy drone shows more often.
+	maxScansPerKnownScan = 10
 	// An excluded drone scans the known image every excludedScanInterval. It is readmitted after readmissionScanCount
 	// right scans in a row, which a fault in one scan of twenty survives once in five million tries.
 	excludedScanInterval, readmissionScanCount = time.Second, 300
@@ -32,6 +34,7 @@ type verifier struct {
 type knownScans struct {
 	knownScan      Execution // nil between two scans
 	knownScanAt    time.Duration
+	scanCount      int // of jobs, since the latest known scan
 	rightScanCount int // in a row, since the exclusion
 }
 
@@ -59,10 +62,18 @@ func (v *verifier) advance(now time.Duration) {
 	v.advanceRepeats(now)
 }
 
+// countScan notes that this drone has completed an execution of a job.
+func (v *verifier) countScan() {
+	v.scanCount++
+	if v.scanCount >= maxScansPerKnownScan {
+		v.knownScanAt = 0
+	}
+}
+
 // startKnownScan outranks every job, so that a saturated drone is tested too.
 func (v *verifier) startKnownScan() {
 	task, expectedDigest := v.runner.GetKnownScan()
-	task.Rank = math.MinInt64
+	task.Rank, v.scanCount = math.MinInt64, 0
 	v.knownScan = v.runner.Start(task, func(output []byte, err error) {
 		v.countEvent("job_known_scans")
 		v.knownScan, v.knownScanAt = nil, v.getNow()+knownScanInterval
@@ -107,10 +118,7 @@ func (v *verifier) excludeSelf(cause string) {
 		t.split = split{}
 	}
 	v.abandonThirdScans()
-	if v.repeated != nil {
-		v.repeat.Stop()
-		v.waiting, v.repeated, v.repeat = append(v.waiting, v.repeated), nil, nil
-	}
+	v.requeueRepeat()
 	for _, scan := range v.recentScans.All() {
 		scan.own = ownOutputs{}
 		v.doubtOwnResult(scan)

@@ -30,7 +30,7 @@ const (
 	typeRecoveryQuery // requester: typeQuery, which also asks for a typeDenial
 	typeDenial        // drone: the incarnation that asked, and further job IDs; it has neither these jobs nor their tombstones
 	// No single processor is trusted; see verifier. Those between two drones continue with the job ID too.
-	typeScanRequest       // drone to neighbor: its build ID, the kind, the work, the input's size and stream, and dispute.isRoutine; asks for a third scan
+	typeScanRequest       // drone to neighbor: its build ID, the kind, the work, the input's size and stream, and whether it is idle work; asks for a third scan
 	typeScanAnswer        // drone to neighbor: the output of a third scan, or nothing
 	typeVerdict           // drone to the job's other drones: its build ID, the digest of its output, which a third scan has confirmed, and its parts
 	typeCorrection        // drone: a Correction

@@ -18,6 +18,9 @@ const (
 	maxRecentScans = 2048
 	// maxRepeatBytes bounds the inputs that wait for a repeat, and also those that wait for a receipt. One input may exceed it.
 	maxRepeatBytes = 4 << 20
+	// maxDroppedRepeats of results that found nobody make the next repeat run like a job. So a drone without idle time
+	// still checks about one such result in twenty, for 5% of its capacity.
+	maxDroppedRepeats = 19
 )
 
 // ownOutputs holds what this drone itself has computed for one job.
@@ -90,6 +93,9 @@ type repeatTable struct {
 	waiting        []*recentScan // for a repeat, the oldest first
 	repeated       *recentScan   // nil unless a repeat is open
 	repeat         Execution
+	isRepeatIdle   bool // repeat has IdleRank
+	// droppedCount counts the dropped repeats of empty results that no repeat has made up for.
+	droppedCount int
 }
 
 // handleCheckError acts on the error of an execution that is not a job's own. It may be nil.
@@ -108,6 +114,7 @@ func (v *verifier) handleExecution(t *task, part Part, output []byte, err error)
 	}
 	if err == nil {
 		t.own.addOutput(part, output)
+		v.countScan()
 	}
 }
 
@@ -227,10 +234,14 @@ func (v *verifier) trimWaiting() {
 		dropped := v.takeWaiting(false)
 		totalBytes, dropped.input = totalBytes-max(len(dropped.input), minChargedBytes), nil
 		v.countEvent("job_repeats_dropped")
+		if dropped.committed.IsEmpty {
+			v.droppedCount = min(v.droppedCount+1, 2*maxDroppedRepeats)
+		}
 	}
 }
 
-// advanceRepeats gives the processor to one repeat while no job has an open execution. Repeats are in no estimate and no load.
+// advanceRepeats gives the processor to one repeat while no job has an open execution, or too many were dropped.
+// Repeats are in no estimate and no load.
 // An excluded drone still stores inputs as a standby, so it has its neighbors do its repeats.
 func (v *verifier) advanceRepeats(now time.Duration) {
 	for id, scan := range v.recentScans.All() {
@@ -239,27 +250,52 @@ func (v *verifier) advanceRepeats(now time.Duration) {
 		}
 		v.recentScans.Delete(id)
 	}
+	isRequired := v.droppedCount >= maxDroppedRepeats
+	if isRequired && v.isRepeatIdle {
+		v.requeueRepeat()
+	}
 	switch {
-	case len(v.open) > 0:
-		return
-	case v.repeated != nil || len(v.waiting) == 0 || v.disputes.Len() >= maxDisputes:
+	case len(v.open) > 0 && !isRequired:
+	case v.repeated != nil || len(v.waiting) == 0 || v.disputes.Len() >= maxDisputes && (!isRequired || v.disputes.Len() >= 2*maxDisputes):
 	case v.isExcluded:
 		scan := v.takeWaiting(true)
 		scan.own = ownOutputs{}
-		v.disputes.Set(scan.id, &dispute{recentScan: scan})
+		if isRequired {
+			v.droppedCount -= maxDroppedRepeats
+		}
+		v.disputes.Set(scan.id, &dispute{recentScan: scan, isRequired: isRequired})
+	case isRequired:
+		v.countEvent("job_repeats_required")
+		v.droppedCount -= maxDroppedRepeats
+		v.startRepeat(v.takeWaiting(true), v.getCheckRank())
 	default:
-		v.startRepeat(v.takeWaiting(true))
+		v.startRepeat(v.takeWaiting(true), IdleRank)
 	}
-	if v.repeated != nil || len(v.thirdScans) > 0 {
+	if len(v.open) == 0 && (v.repeated != nil || len(v.thirdScans) > 0) {
 		v.runner.ResumeIdleWork()
 	}
 }
 
-func (v *verifier) startRepeat(scan *recentScan) {
+// getCheckRank returns the rank of a check that must not starve: that of a standard job which arrives now. It delays
+// no standard job that is already here.
+func (v *verifier) getCheckRank() int64 { return getRank(tierNormal, v.getNow()+standardDeadline) }
+
+// requeueRepeat stops the open repeat, if there is one, and lets its scan wait again.
+func (v *verifier) requeueRepeat() {
+	if v.repeated != nil {
+		v.repeat.Stop()
+		v.waiting, v.repeated, v.repeat = append(v.waiting, v.repeated), nil, nil
+	}
+}
+
+func (v *verifier) startRepeat(scan *recentScan, rank int64) {
 	part := scan.own.getMissingPart()
-	v.repeated = scan
-	v.repeat = v.startCheck(scan, part, IdleRank, func(output []byte) {
+	v.repeated, v.isRepeatIdle = scan, rank == IdleRank
+	v.repeat = v.startCheck(scan, part, rank, func(output []byte) {
 		v.repeated, v.repeat = nil, nil
+		if rank == IdleRank {
+			v.droppedCount = max(0, v.droppedCount-maxDroppedRepeats)
+		}
 		v.countEvent("job_repeats")
 		if output == nil {
 			scan.input = nil

@@ -40,7 +40,7 @@ func (r *verifiableRunner) IsRepeatable(string, Work) bool { return true }
 func (r *verifiableRunner) ResumeIdleWork()                {}
 
 func (r *verifiableRunner) Summarize(_ string, output []byte) Summary {
-	return Summary{Digest: ComputeDigest(output)}
+	return Summary{Digest: ComputeDigest(output), IsEmpty: true}
 }
 
 func (r *verifiableRunner) GetKnownScan() (Task, uint64) {
@@ -329,4 +329,46 @@ func TestRepeatsKeepBoundedInputsAndPreferEmptyResults(t *testing.T) {
 		assert.Same(t, scans[index], v.takeWaiting(true))
 	}
 	assert.Nil(t, scans[7].input)
+}
+
+// saturateDrones keeps a queue of standard jobs on every drone until isDone, and reports whether that came within timeout.
+func (s *verifiedSwarm) saturateDrones(timeout time.Duration, isDone func() bool) bool {
+	for endAt := s.Now() + timeout; s.Now() < endAt && !isDone(); s.Run(50 * time.Millisecond) {
+		if s.requester.GetOpenCount() < 8*len(s.drones) {
+			s.submitJob(newImageRequest())
+		}
+	}
+	return isDone()
+}
+
+func (s *verifiedSwarm) sumCounter(name string) (total int) {
+	for _, drone := range s.drones {
+		total += int(drone.Environment.Counters[name])
+	}
+	return total
+}
+
+func TestSaturatedDronesStillRepeatOneEmptyResultInTwenty(t *testing.T) {
+	s := newVerifiedSwarm(t, 3, Tuning{Split: SplitNever})
+	require.True(t, s.saturateDrones(5*time.Minute, func() bool { return s.sumCounter("job_repeats_dropped") >= 600 }))
+	assert.GreaterOrEqual(t, s.sumCounter("job_repeats"), 600/maxDroppedRepeats-2*len(s.drones), "each drone may have one open and one due")
+	assert.Positive(t, s.sumCounter("job_repeats_required"))
+	assert.GreaterOrEqual(t, s.sumCounter("job_known_scans"), 600/maxScansPerKnownScan)
+	assert.False(t, slices.ContainsFunc(s.observed, func(status Status) bool { return status.State == Failed }))
+}
+
+func TestExcludedStandbyHasItsSaturatedNeighborsRepeatItsShare(t *testing.T) {
+	s := newVerifiedSwarm(t, 3, Tuning{Split: SplitNever})
+	excluded := s.drones[mesh.DroneID(0)]
+	excluded.worker.scheduler.verifier.excludeSelf("test")
+	require.True(t, s.saturateDrones(4*time.Minute, func() bool { return excluded.Environment.Counters["job_repeats_dropped"] >= 200 }))
+	assert.GreaterOrEqual(t, s.sumCounter("job_third_scans"), 200/maxDroppedRepeats-2)
+}
+
+func TestFaultThatTheKnownImageMissesIsFoundOnSaturatedDrones(t *testing.T) {
+	s, faulty := newVerifiedSwarm(t, 3, Tuning{Split: SplitNever}), mesh.DroneID(1)
+	s.saturateDrones(20*time.Second, func() bool { return false })
+	s.corruptScans(faulty, isAnyTask)
+	require.True(t, s.saturateDrones(30*time.Second, func() bool { return len(s.listExcluded()) > 0 }))
+	assert.Equal(t, []mesh.NodeID{faulty}, s.listExcluded())
 }

@@ -84,9 +84,11 @@ func (checksumChecks) IsRepeatable(_ string, work job.Work) bool {
 	return !workmodel.NeedsLongDecoding(work)
 }
 
-// Summarize leaves out the random number, which is the testbed's means to tell executions apart.
+// Summarize leaves out the random number, which is the testbed's means to tell executions apart. Nine right results in
+// ten count as empty too, as in a real search, so that the order of repeats cannot tell the wrong ones.
 func (checksumChecks) Summarize(_ string, output []byte) job.Summary {
-	return job.Summary{Digest: job.ComputeDigest(slices.Concat(output[:nonceOffset], output[errorOffset:])), IsEmpty: isWrongOutput(output)}
+	isEmpty := isWrongOutput(output) || output[0]%10 != 0
+	return job.Summary{Digest: job.ComputeDigest(slices.Concat(output[:nonceOffset], output[errorOffset:])), IsEmpty: isEmpty}
 }
 
 // GetKnownScan has the size of the detector's.
