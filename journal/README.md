@@ -86,6 +86,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [A repeat after a disk loss that nothing shows](unwitnessed-disk-loss.md)
 - [Delivery without a path: ferries](ferry.md)
 - [One all-hands log on the drones](all-hands-log.md)
+- [500 maydays on real processes](mass-mayday-on-real-processes.md)
 - [The trials that failed after the redesigns](failed-trials.md)
 - [One repair path: set reconciliation](setsync.md)
 - [A new all-hands key at each revocation](key-rotation.md)
