@@ -1,6 +1,6 @@
 # The trials that failed after the redesigns
 
-Ten random trials had failed: seven [earlier ones](cost-of-the-redesigns.md#random-runs-that-failed-and-are-not-explained) and three new ones. Each was replayed at the commit where it fails, because a change of the code shifts a seed's random numbers.
+Eleven random trials had failed: seven [earlier ones](cost-of-the-redesigns.md#random-runs-that-failed-and-are-not-explained) and four new ones. Each was replayed at the commit where it fails, because a change of the code shifts a seed's random numbers.
 A seed that passes after a fix therefore proves little, and each fault of the product has a test that fails without its fix. No rule of the checker changed.
 
 | Seed | Commit | Cause | Fault of |
@@ -8,6 +8,7 @@ A seed that passes after a fix therefore proves little, and each fault of the pr
 | 12101078, 51005 | 594a3575, 4b79d3b5 | [Repair skipped transient entries](#transient-entries) | The all-hands log |
 | 20000192 | 594a3575 | [The inbox deleted an early entry](#a-deleted-early-entry) | The inbox |
 | 403237 | 31fa151c | [A new disk ignored the marks of later messages](#a-lost-disk-that-had-a-later-message) | The recipient |
+| 20022744 | 11f6b09c | A handheld ignored the correction of a job that a rollback had reopened. After `unknown`, the recovered result then took up to 30 s more. It now keeps the correction until the job ends | The requester |
 | 403477 | 31fa151c | A rolled-back disk named an earlier report of a job again, and the driver remembered only the latest | The driver |
 | 20020081 | a22e6dee | The handheld's own notice of a lost message had no submission in the history. It has one now, so the rules apply to it | The driver |
 | 51802 | 4b79d3b5 | With one shard, an event between two ticks was indexed after those of the next tick. The end of a pause records such events | The simulator |

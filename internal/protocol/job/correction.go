@@ -61,12 +61,19 @@ func (r *Requester) HandleCorrections(handler func(final Status, correction Corr
 }
 
 func (r *Requester) handleCorrection(origin mesh.NodeID, id ID, reader *wire.Reader) {
-	c := readCorrection(id, reader)
-	if reader.Err() != nil || r.open.Has(id) { // a job is open again after a rollback
-		return
+	switch c, job := readCorrection(id, reader), r.open.Get(id); {
+	case reader.Err() != nil:
+	case job != nil: // it is open again after a rollback, and the next repetition may be maxCorrectionDelay away
+		job.deferredCorrections.Set(c.getItemID(), func() { r.applyCorrection(origin, c) })
+	default:
+		r.applyCorrection(origin, c)
 	}
+}
+
+// applyCorrection takes c, whose job is not open.
+func (r *Requester) applyCorrection(origin mesh.NodeID, c Correction) {
 	confirm := func() { r.sendMessage(origin, c.appendIdentity(r.scratch[:0].Byte(typeCorrectionReceipt))) }
-	switch job, err := r.findByID(id); {
+	switch job, err := r.findByID(c.Job); {
 	case errors.Is(err, store.ErrUnreadable):
 	case err != nil || c.State == Recovered && job.State != Unknown:
 		confirm()

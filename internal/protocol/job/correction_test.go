@@ -10,6 +10,7 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
+	"github.com/vuhara/swarmnet/internal/testbed/simulator/virtual"
 )
 
 func (s *verifiedSwarm) listHolders(c Correction) (holders []mesh.NodeID) {
@@ -123,4 +124,25 @@ func TestRecoveredResultDoesNotReplaceACommittedOne(t *testing.T) {
 	s.drones[mesh.DroneID(0)].worker.scheduler.corrections.addCorrection(Correction{Job: id, State: Recovered, Output: []byte{7}})
 	s.requireNoCorrectionsLeft()
 	require.Empty(t, s.corrections)
+}
+
+func TestCorrectionOfAReopenedJobIsHandledWhenTheJobEnds(t *testing.T) {
+	s := newVerifiedSwarm(t, 3, Tuning{Split: SplitNever})
+	id := s.submitJob(newImageRequest())
+	s.waitUntilAccepted(id)
+	s.Filter = func(d harness.Datagram) bool { return !d.Origin.ID.IsHandheld() }
+	s.restoreBackup(s.handheld.Disk.Clone())
+	s.handleCorrections()
+	for _, drone := range s.drones { // so that none answers the recovery
+		drone.Crash()
+		drone.Disk = virtual.NewDisk()
+		s.startDrone(drone.Restart())
+	}
+	expected := Correction{Job: id, State: Recovered, Output: rightOutput, Drone: mesh.DroneID(0)}
+	s.drones[expected.Drone].worker.scheduler.corrections.addCorrection(expected)
+	s.Run(time.Second)
+	require.Empty(t, s.corrections)
+	s.Filter = func(d harness.Datagram) bool { return !isJobMessage(d, typeCorrection) && !d.Origin.ID.IsHandheld() }
+	require.Equal(t, Unknown, s.waitForState(id, 2*time.Minute, State.IsFinal).State)
+	require.Equal(t, expected, s.corrections[id])
 }

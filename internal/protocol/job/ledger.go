@@ -43,6 +43,8 @@ type openJob struct {
 	rewriteAt      time.Duration // non-zero after a failed write
 	firstTicket    *Ticket       // Ticket, also after the decision
 	onDiscard      func(Status)
+	// deferredCorrections handle, once the job is final, the corrections that arrived before. The key is Correction.getItemID.
+	deferredCorrections ordered.Map[string, func()]
 	// isAdmissionHeld reports that two drones have stored the job before the handheld has.
 	isAdmissionHeld bool
 }
@@ -194,6 +196,11 @@ func (l *ledger) publishStatus(job *openJob, written Status) {
 	}
 	if written.State != previous.State {
 		l.notifyObservers(job.published)
+	}
+	if written.State.IsFinal() {
+		for _, applyCorrection := range job.deferredCorrections.All() {
+			applyCorrection()
+		}
 	}
 }
 
