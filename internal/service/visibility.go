@@ -36,18 +36,8 @@ func (i *Inbox) ListAddressees(delivery message.Delivery) (phones []string) {
 	return phones
 }
 
-// isForFormerTeam reports whether delivery is an update for an assigned team that this handheld has left. A command
-// post that has missed the move sends it, and it may quote a private text.
-func (u User) isForFormerTeam(delivery message.Delivery) bool {
-	if delivery.ContentType != client.ContentTypeResponse {
-		return false
-	}
-	update, _, _ := event.Describe(delivery.Content)
-	return update.Kind == event.KindUpdate && event.NewMembership(u.GetRoster(), nil, u.member.ID).HasLeft(update.AssigneeAddress)
-}
-
 func (u User) canSeeDelivery(delivery message.Delivery) bool {
-	if isInternal(delivery.Content) || u.isForFormerTeam(delivery) {
+	if isInternal(delivery.Content) || event.IsForFormerTeam(u.GetRoster(), u.member.ID, delivery.Content) {
 		return false
 	}
 	if addressees := u.Inbox.ListAddressees(delivery); addressees != nil {

@@ -159,7 +159,12 @@ func (l *Log) sendPhoto(ctx context.Context, record *fold.Incident, request mess
 	if err != nil {
 		return err
 	}
+	action, err := l.readRoot(ctx, record.GetDecidingAction().MessageID)
+	if err != nil {
+		return err
+	}
 	request.ContentType, request.Body, request.Urgent = root.ContentType, root.Body, false
+	request.Event = event.AppendRecord(nil, action, false) // see event.IsForFormerTeam
 	request.IdempotencyKey = fmt.Sprintf("%sphoto/%.16x", service.AutomaticKeyPrefix, sha256.Sum256(fmt.Append(nil, record.ID, request.Recipients, request.RecipientPhones)))
 	return l.sendAutomatic(ctx, request, replica.Options{})
 }

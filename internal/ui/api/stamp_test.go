@@ -3,14 +3,17 @@ package api_test
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/identity"
+	"github.com/vuhara/swarmnet/internal/mission/incident"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/testbed/live/inprocess"
@@ -70,9 +73,40 @@ func TestResendGivesEachReplacementOneCopy(t *testing.T) {
 	}
 }
 
+// moveToTeam returns once the service's roster shows the move.
+func (f *fixture) moveToTeam(callsign, team string) {
+	f.ChangeTeam(callsign, team)
+	require.Eventually(f.t, func() bool { return f.GetHandheld(callsign).GetContact().Team == team }, time.Minute, 10*time.Millisecond)
+}
+
+func TestInboxHidesAPhotoForAFormerTeam(t *testing.T) {
+	f := newFixture(t, inprocess.Options{})
+	post, ctx := f.GetHandheld(inprocess.CommandPost), inprocess.NewContext(t)
+	sender := f.GetHandheld(inprocess.Bravo1)
+	request, err := sender.GetRoster().AddressMessage(sender.GetContact(), []string{client.AddressCommandPost})
+	require.NoError(t, err)
+	request.Content = message.Content{ContentType: "image/png", Body: []byte("private"), Urgent: true}
+	photo, err := sender.Outbox.SendMessage(ctx, request)
+	require.NoError(t, err)
+	_, err = f.Connect(inprocess.CommandPost).ReadInbox(ctx, client.InboxQuery{Wait: time.Minute})
+	require.NoError(t, err)
+	_, err = f.Server.GetIncidentLog(post).Respond(ctx, incident.ResponseRequest{Incident: photo.ID.String(), Status: client.ResponseAssigned, Assignee: new("team:Alpha")}, "")
+	require.NoError(t, err)
+	hasPhoto := func(callsign string) bool {
+		page, err := f.Connect(callsign).ReadInbox(ctx, client.InboxQuery{})
+		require.NoError(t, err)
+		return slices.ContainsFunc(page.Deliveries, func(delivery client.Delivery) bool { return delivery.ContentType == "image/png" })
+	}
+	for !hasPhoto(inprocess.Alpha1) || !hasPhoto(inprocess.Alpha2) { // ctx bounds the wait
+		time.Sleep(10 * time.Millisecond)
+	}
+	f.moveToTeam(inprocess.Alpha2, "Bravo")
+	require.Equal(t, []bool{true, false}, []bool{hasPhoto(inprocess.Alpha1), hasPhoto(inprocess.Alpha2)})
+}
+
 func TestInboxHidesAnUpdateForAFormerTeam(t *testing.T) {
 	f := newFixture(t, inprocess.Options{})
-	f.ChangeTeam(inprocess.Alpha2, "Bravo")
+	f.moveToTeam(inprocess.Alpha2, "Bravo")
 	for _, team := range []string{"Alpha", "Bravo"} {
 		content, err := client.NewContent(client.Response{
 			MessageIDs: []string{"m-h2-9f86d081884c7d65-1"}, IsUpdate: true, Status: client.ResponseAssigned, Assignee: team, AssigneeAddress: client.AddressTeamPrefix + team, Subject: "for " + team,

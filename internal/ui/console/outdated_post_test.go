@@ -2,12 +2,14 @@ package console
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
+	"github.com/vuhara/swarmnet/internal/mission/event"
+	"github.com/vuhara/swarmnet/internal/protocol/message"
 )
 
 // replaceAssigneeAtOutdatedPost assigns the incident of payload to h3, and returns the replacement of h3. The post
@@ -158,14 +160,39 @@ func TestAssigneeKeepsAMaydayWhoseFirstMessageAnotherPostClosed(t *testing.T) {
 	})
 }
 
-func TestKnownIssueActionAtAnOutdatedPostGivesAPrivateTextToAFormerMember(t *testing.T) {
-	knownissue.Expect(t, "a post that lacks the bulletin of a move gives the private text to the former member of the assigned team")
-	runMission(t, func(m *mission) {
-		m.moveRescuer(2, "south")
-		outdatedRoster := m.nodes[0].GetRoster()
-		m.moveRescuer(2, "east")
-		m.nodes[0].laterRoster.Store(outdatedRoster)
-		m.assignNewIncident(client.Mayday{Text: "gas leak"}, client.AddressCommandPost, "team:south")
-		m.requireTextNotSent(m.nodes[2], "gas leak")
-	})
+func TestFormerMemberReadsNothingThatAnOutdatedPostAssignsToItsTeam(t *testing.T) {
+	for name, content := range map[string]message.Content{
+		"mayday": {ContentType: client.ContentTypeMayday, Body: []byte(`{"text":"gas leak"}`), Urgent: true},
+		"text":   {Body: []byte("gas leak"), Urgent: true},
+		"photo":  {ContentType: "image/jpeg", Body: []byte("gas leak"), Urgent: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runMission(t, func(m *mission) {
+				post, former, member := m.nodes[0], m.nodes[2], m.nodes[3]
+				m.moveRescuer(2, "south")
+				outdatedRoster := post.GetRoster()
+				m.moveRescuer(2, "east")
+				post.laterRoster.Store(outdatedRoster)
+				request, err := m.buildRoster().AddressMessage(m.nodes[1].GetContact(), []string{client.AddressCommandPost})
+				require.NoError(m.t, err)
+				request.Content = content
+				sent, err := m.nodes[1].SendMessage(m.t.Context(), request)
+				require.NoError(m.t, err)
+				m.deliverAll()
+				m.respond(post, sent.ID.String(), client.ResponseAssigned, "team:south")
+				m.deliverAll()
+				require.True(m.t, canReadText(former, "", "gas leak"), "the outdated post has addressed the former member")
+				for _, p := range []*commandPost{former, member} {
+					p.applyChange(func() { // as service.User.ReadInbox does
+						p.inbox = slices.DeleteFunc(p.inbox, func(delivery message.Delivery) bool {
+							return event.IsForFormerTeam(p.GetRoster(), p.self, delivery.Content)
+						})
+					})
+				}
+				require.False(m.t, canReadText(former, "", "gas leak"))
+				require.Empty(m.t, former.listKeys(getEventKey(sent.ID)))
+				require.True(m.t, canReadText(member, "", "gas leak"))
+			})
+		})
+	}
 }
