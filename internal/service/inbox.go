@@ -99,7 +99,7 @@ func (i *Inbox) readPage(ctx context.Context, person, name string, after uint64,
 		if err != nil || selected.entries == nil {
 			return page, err
 		}
-		if err := i.fillPage(&page, person, selected.entries, newPageLimit(limit)); err != nil {
+		if err := i.fillPage(ctx, &page, person, selected.entries, newPageLimit(limit)); err != nil {
 			return InboxPage{}, err
 		}
 		if !page.HasMore {
@@ -113,8 +113,11 @@ func (i *Inbox) readPage(ctx context.Context, person, name string, after uint64,
 }
 
 // fillPage ends page before a lost entry, so that a gap is always at the start of one.
-func (i *Inbox) fillPage(page *InboxPage, reader string, entries iter.Seq2[message.Delivery, error], limit pageLimit) error {
+func (i *Inbox) fillPage(ctx context.Context, page *InboxPage, reader string, entries iter.Seq2[message.Delivery, error], limit pageLimit) error {
 	for delivery, err := range entries {
+		if err == nil {
+			err = i.restoreBody(ctx, &delivery)
+		}
 		switch isLost := errors.Is(err, store.ErrCorrupt); {
 		case isLost && len(page.Deliveries) > 0:
 			page.HasMore = true
@@ -171,7 +174,10 @@ func (u User) visitBefore(ctx context.Context, before uint64, visit func(message
 		return err
 	}
 	for delivery, err := range entries {
-		if errors.Is(err, store.ErrUnreadable) {
+		if err == nil {
+			err = u.Inbox.restoreBody(ctx, &delivery)
+		}
+		if err != nil && !errors.Is(err, store.ErrCorrupt) {
 			return err
 		}
 		if ctx.Err() != nil || err == nil && u.canSeeDelivery(delivery) && !visit(delivery) {

@@ -78,7 +78,7 @@ type Messages interface {
 	SetRepeatBuilder(message.RepeatBuilder)
 	ResolveCursor(reader string, after uint64) (cursor uint64, hasGap bool)
 	SetReaders(func(message.Delivery) []string)
-	SetOptionalReaders(func(message.Delivery) []string)
+	SetOptionalReaders(listReaders func(message.Delivery) []string, hasBodyCopy func(message.Delivery) bool)
 	Acknowledge(reader string, cursor uint64)
 	GetReadCursor(reader string) uint64
 	GetInboxRange() (evicted, last uint64)

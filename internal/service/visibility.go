@@ -79,9 +79,10 @@ func (i *Inbox) listReaders(delivery message.Delivery) (readers []string) {
 }
 
 // listOptionalReaders returns the phones of a command post for a survivor report that names no person. A post gets
-// the whole mission's reports, which an idle phone must not keep from its console.
+// the whole mission's reports, which an idle phone must not keep from its console. The phone reads them later; see restoreBody.
 func (i *Inbox) listOptionalReaders(delivery message.Delivery) (readers []string) {
-	if i.hasLog && delivery.ContentType == client.ContentTypeSurvivor && i.handheld.GetContact().IsCommandPost && i.ListAddressees(delivery) == nil {
+	isReport := delivery.ContentType == client.ContentTypeSurvivor && (len(delivery.Body) > 0 || delivery.IsCompacted)
+	if i.hasLog && isReport && i.handheld.GetContact().IsCommandPost && i.ListAddressees(delivery) == nil {
 		for _, phone := range i.handheld.Phones.ListPhones() {
 			readers = append(readers, phone.Callsign)
 		}
@@ -97,6 +98,6 @@ func (i *Inbox) registerLog(ctx context.Context) error {
 	return i.service.config.Loop.Call(ctx, func() {
 		i.hasLog = true
 		i.member.Messages.SetReaders(i.listReaders)
-		i.member.Messages.SetOptionalReaders(i.listOptionalReaders)
+		i.member.Messages.SetOptionalReaders(i.listOptionalReaders, i.hasLoggedBody)
 	})
 }

@@ -74,9 +74,9 @@ func loadInbox(p *port, disk store.Store, tuning Tuning) (*inbox, error) {
 		b.lastCursor, entryCount = max(b.lastCursor, entry.Cursor), entryCount+1
 		b.repairStream(&entry)
 		b.recordRepeat(&entry)
-		if !hasTotals {
+		if !hasTotals && !entry.IsCompacted {
 			b.retained = b.retained.add(1, len(entry.Body))
-		} else if entryCount == recentDeliveryCount {
+		} else if hasTotals && entryCount == recentDeliveryCount {
 			break
 		}
 	}
@@ -101,8 +101,8 @@ func (b *inbox) appendLostEntry() {
 func encodeDelivery(delivery Delivery, isUrgent bool) store.Operation {
 	record := slices.Grow(beginRecord(), len(delivery.Body)+summaryBytes).Uint(delivery.Cursor).Int(delivery.ReceivedAt.UnixMilli())
 	record = appendContent(appendID(record, delivery.ID), delivery.Content, delivery.SentAt).Uint(delivery.Cursor - delivery.previousCursor)
-	if delivery.Flag != "" || delivery.WasEarly || delivery.MayBeRepeat || delivery.PredatesDisk {
-		record = record.Uint(0).Text(string(delivery.Flag)).Bool(delivery.WasEarly).Bool(delivery.MayBeRepeat).Bool(delivery.PredatesDisk)
+	if delivery.Flag != "" || delivery.WasEarly || delivery.MayBeRepeat || delivery.PredatesDisk || delivery.IsCompacted {
+		record = record.Uint(0).Text(string(delivery.Flag)).Bool(delivery.WasEarly).Bool(delivery.MayBeRepeat).Bool(delivery.PredatesDisk).Bool(delivery.IsCompacted)
 	}
 	return store.Operation{Key: formatKey(deliveryPrefix, delivery.Cursor), Value: record, Archive: true, IsUrgent: isUrgent, IsIncoming: true}
 }
@@ -118,6 +118,7 @@ func decodeDelivery(record store.Record) (Delivery, error) {
 	if reader.More() && reader.Uint() == 0 { // format 4 has a positive number here, about its clock
 		delivery.Flag, delivery.WasEarly = Flag(reader.Text()), reader.Bool()
 		delivery.MayBeRepeat, delivery.PredatesDisk = reader.More() && reader.Bool(), reader.More() && reader.Bool()
+		delivery.IsCompacted = reader.More() && reader.Bool()
 	}
 	if reader.Err() != nil {
 		return Delivery{Cursor: parseKeyNumber(record.Key)}, store.ErrCorrupt

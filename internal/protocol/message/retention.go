@@ -77,6 +77,7 @@ func (b *inbox) acknowledgeCursor(reader string, cursor uint64) {
 	}
 	if previous := b.readCursors[reader]; previous < cursor && cursor <= b.lastCursor {
 		b.readCursors[reader], b.scannedCursor = cursor, min(b.scannedCursor, previous)
+		b.frontierCursor = min(b.frontierCursor, previous)
 		b.store.Write(nil, store.Operation{Key: readPrefix + reader, Value: beginRecord().Uint(cursor), UseReserve: true})
 	}
 }
@@ -146,44 +147,64 @@ func (b *inbox) hasRecords() bool {
 	return false
 }
 
-// evictAcknowledged deletes the oldest entries that all their readers have acknowledged, until incoming fits.
+// evictAcknowledged deletes or compacts the oldest entries that all their readers have acknowledged, until incoming fits.
 // It reports whether it does.
 func (b *inbox) evictAcknowledged(incoming usage) bool {
 	unusedBytes := int(b.store.GetUnusedBytes())
-	if b.hasSpace(incoming, unusedBytes, maxInboxToFreeRatio) {
-		return true
+	hasSpace := func() bool { return b.hasSpace(incoming, unusedBytes, maxInboxToFreeRatio) }
+	b.evictAfter(&b.scannedCursor, hasSpace)
+	if b.scannedCursor < b.compactedCursor {
+		b.frontierCursor = max(b.frontierCursor, b.compactedCursor)
+		b.evictAfter(&b.frontierCursor, hasSpace)
+	}
+	return hasSpace()
+}
+
+// evictAfter advances scannedCursor over a bounded number of entries, and evicts them until hasSpace holds.
+func (b *inbox) evictAfter(scannedCursor *uint64, hasSpace func() bool) {
+	if hasSpace() {
+		return
 	}
 	var lastRead uint64
 	for _, cursor := range b.readCursors {
 		lastRead = max(lastRead, cursor)
 	}
-	if b.scannedCursor >= lastRead {
-		return false
+	if *scannedCursor >= lastRead {
+		return
 	}
-	var deletions []store.Operation
+	var compactions, deletions []store.Operation
 	var budget scanBudget
-	for record, err := range b.store.Read(store.KeyRange{Prefix: deliveryPrefix, Start: formatKey(deliveryPrefix, b.scannedCursor+1)}) {
-		if errors.Is(err, store.ErrUnreadable) || !budget.chargeRecord(record) || parseKeyNumber(record.Key) > lastRead || b.hasSpace(incoming, unusedBytes, maxInboxToFreeRatio) {
+	for record, err := range b.store.Read(store.KeyRange{Prefix: deliveryPrefix, Start: formatKey(deliveryPrefix, *scannedCursor+1)}) {
+		if errors.Is(err, store.ErrUnreadable) || !budget.chargeRecord(record) || parseKeyNumber(record.Key) > lastRead || hasSpace() {
 			break
 		}
 		entry, _ := decodeDelivery(record) // a lost entry has only its cursor, and waits for every reader
-		b.scannedCursor = entry.Cursor
+		*scannedCursor = entry.Cursor
 		readers := b.listReaders(entry)
 		index := slices.IndexFunc(readers, func(reader string) bool { return b.readCursors[reader] < entry.Cursor })
 		if index >= 0 {
 			b.slowestReader = readers[index]
 			continue
 		}
-		b.retained, b.evictedCursor = b.retained.add(-1, -len(entry.Body)), max(b.evictedCursor, entry.Cursor)
-		b.recordMissed(entry)
-		deletions = append(deletions, store.Operation{Key: record.Key, Delete: true, Archive: true})
+		if !entry.IsCompacted {
+			b.retained = b.retained.add(-1, -len(entry.Body))
+		}
+		if !b.awaitsOptionalReader(entry) {
+			b.evictedCursor, deletions = max(b.evictedCursor, entry.Cursor), append(deletions, store.Operation{Key: record.Key, Delete: true, Archive: true})
+		} else if !entry.IsCompacted {
+			compactions = append(compactions, b.compactEntry(entry))
+		}
+	}
+	if len(compactions) > 0 {
+		b.Counters["message_inbox_compactions"] += uint64(len(compactions))
+		compacted := store.Operation{Key: compactedKey, Value: beginRecord().Uint(b.compactedCursor), UseReserve: true}
+		b.store.Write(nil, append(compactions, encodeTotals(b.retained, b.lastCursor), compacted)...)
 	}
 	if len(deletions) > 0 {
 		// The deletions are a write of their own, because a full store never refuses that.
 		b.Counters["message_inbox_evictions"] += uint64(len(deletions))
 		evicted := store.Operation{Key: evictedKey, Value: beginRecord().Uint(b.evictedCursor), UseReserve: true}
-		b.store.Write(nil, append(b.encodeMissedCursors(), encodeTotals(b.retained, b.lastCursor), evicted)...)
+		b.store.Write(nil, encodeTotals(b.retained, b.lastCursor), evicted)
 		b.store.Write(nil, deletions...)
 	}
-	return b.hasSpace(incoming, unusedBytes, maxInboxToFreeRatio)
 }

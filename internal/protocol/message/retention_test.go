@@ -315,17 +315,44 @@ func TestSentMessagesNeverFillTheStoreAndTheirKeysStayUsed(t *testing.T) {
 	require.ErrorIs(t, err, ErrKeyConflict)
 }
 
-func TestOptionalReaderIsToldOfADeletedEntryAfterARestart(t *testing.T) {
+func TestFullInboxCompactsEntriesUntilAnOptionalReaderAcknowledges(t *testing.T) {
+	const entryCount = 3 * maxScanBytes / scanOverheadBytes
 	s := newSwarm(t, 1, 2, 2, func(s *swarm) { s.tuning.InboxRetentionMessages = 1 })
-	s.handhelds[1].SetOptionalReaders(func(Delivery) []string { return []string{"idle", "active"} })
-	s.waitForState(s.sendText(0, "first", 1), Delivered)
-	_, cursor := s.handhelds[1].GetInboxRange()
-	s.handhelds[1].Acknowledge("active", cursor)
-	s.handhelds[1].Acknowledge("", cursor)
-	s.waitForState(s.sendText(0, "second", 1), Delivered)
-	s.restartHandheld(1, nil)
-	for _, reader := range []string{"", "idle", "active"} {
-		_, hasGap := s.handhelds[1].ResolveCursor(reader, 0)
-		require.Equal(t, reader == "idle", hasGap, reader)
+	setReaders := func() {
+		s.handhelds[1].SetOptionalReaders(func(Delivery) []string { return []string{"idle"} }, func(entry Delivery) bool { return string(entry.Body) == "copied" })
 	}
+	deliverText := func(text string) (cursor uint64) {
+		s.waitForState(s.sendText(0, text, 1), Delivered)
+		_, cursor = s.handhelds[1].GetInboxRange()
+		s.handhelds[1].Acknowledge("", cursor)
+		return cursor
+	}
+	listEntries := func() (entries []Delivery) {
+		for entry, err := range s.handhelds[1].SelectInbox(1, false) {
+			require.NoError(t, err)
+			entries = append(entries, entry)
+		}
+		return entries
+	}
+	setReaders()
+	firstCursor := deliverText("only here")
+	for range entryCount {
+		deliverText("copied")
+	}
+	s.restartHandheld(1, nil)
+	setReaders()
+	entries := listEntries()
+	require.Len(t, entries, entryCount+1)
+	require.True(t, entries[0].IsCompacted && entries[1].IsCompacted)
+	require.Equal(t, []string{"only here", ""}, []string{string(entries[0].Body), string(entries[1].Body)})
+	s.handhelds[1].Acknowledge("", entries[entryCount].Cursor)
+	s.handhelds[1].Acknowledge("idle", firstCursor)
+	require.True(t, s.handhelds[1].inbox.evictAcknowledged(usage{1, 1}), "one scan makes room, whatever the number of compacted entries")
+
+	s.handhelds[1].Acknowledge("idle", deliverText("copied"))
+	for range 8 { // each continues the scan
+		deliverText("copied")
+	}
+	require.Len(t, listEntries(), 8)
+	require.Equal(t, 1, s.handhelds[1].inbox.retained.messageCount)
 }

@@ -172,6 +172,8 @@ type Delivery struct {
 	MayBeRepeat bool
 	// PredatesDisk marks a message whose age shows that it was sent before the first start on this blank or restored disk.
 	PredatesDisk bool
+	// IsCompacted marks an entry that waits only for optional readers. It may lack Body; see Endpoint.SetOptionalReaders.
+	IsCompacted bool
 
 	previousCursor uint64    // of the entry before it; 0 if there is none or it is unknown
 	senderRun      senderRun // not stored

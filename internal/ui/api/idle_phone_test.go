@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -10,31 +11,31 @@ import (
 	"github.com/vuhara/swarmnet/internal/testbed/live/inprocess"
 )
 
-func TestIdlePhoneOfACommandPostBlocksNoReport(t *testing.T) {
+func TestIdlePhoneOfACommandPostBlocksNoReportAndGetsEachLater(t *testing.T) {
 	var options inprocess.Options
 	options.Tuning.Message.InboxRetentionMessages = 4
 	f, ctx := newFixture(t, options), inprocess.NewContext(t)
-	sender, console, phone := f.Connect(inprocess.Alpha1), f.Connect(inprocess.CommandPost), f.connectPhone(f.pairPhone(inprocess.CommandPost, "Anna"))
-	text := deliverContent(t, sender, client.AddressAllHands, client.Content{Text: "unread"})
-	var expectedIDs, actualIDs = []string{text.ID}, []string{}
-	for range 10 {
-		content := client.Content{ContentType: client.ContentTypeSurvivor, Data: []byte(`{"position":{"latitude":-6.16,"longitude":35.75}}`)}
-		sent, err := sender.SendMessage(ctx, client.MessageRequest{To: []string{client.AddressCommandPost}, Content: content})
+	sender, paired := f.Connect(inprocess.Alpha1), f.pairPhone(inprocess.CommandPost, "Anna")
+	expectedIDs := []string{deliverContent(t, sender, client.AddressAllHands, client.Content{Text: "unread"}).ID}
+	for index := range 20 { // the mission log has no body of a withdrawal
+		body := fmt.Appendf(nil, `{"job_id":"job%d","withdrawn":%t,"position":{"latitude":-6.16,"longitude":35.75}}`, index, index%5 == 1)
+		sent, err := sender.SendMessage(ctx, client.MessageRequest{To: []string{client.AddressCommandPost}, Content: client.Content{ContentType: client.ContentTypeSurvivor, Data: body}})
 		require.NoError(t, err)
 		expectedIDs = append(expectedIDs, sent.ID)
 	}
-	for query := (client.InboxQuery{HasReadEarlier: true, Wait: time.Second}); len(actualIDs) < len(expectedIDs); {
-		page, err := console.ReadInbox(ctx, query)
-		require.NoError(t, err, "the console has %d messages", len(actualIDs))
-		require.False(t, page.HasGap)
-		for _, delivery := range page.Deliveries {
-			actualIDs = append(actualIDs, delivery.ID)
+	readAll := func(reader *client.Handheld) (deliveries []client.Delivery) {
+		for query := (client.InboxQuery{HasReadEarlier: true, Wait: time.Second}); len(deliveries) < len(expectedIDs); {
+			page, err := reader.ReadInbox(ctx, query)
+			require.NoError(t, err, "the reader has %d messages", len(deliveries))
+			require.False(t, page.HasGap)
+			deliveries, query.After = append(deliveries, page.Deliveries...), page.NextCursor
 		}
-		query.After = page.NextCursor
+		return deliveries
 	}
-	require.Equal(t, expectedIDs, actualIDs)
-	page, err := phone.ReadInbox(ctx, client.InboxQuery{})
-	require.NoError(t, err)
-	require.True(t, page.HasGap)
-	require.Equal(t, text.ID, page.Deliveries[0].ID)
+	expected := readAll(f.Connect(inprocess.CommandPost))
+	for index, delivery := range expected {
+		require.Equal(t, expectedIDs[index], delivery.ID)
+	}
+	f.Restart()
+	require.Equal(t, expected, readAll(f.connectPhone(paired)))
 }
