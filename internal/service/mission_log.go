@@ -118,6 +118,11 @@ func (l *MissionLog) ImportEvents(ctx context.Context, records []*event.Record) 
 	return l.handheld.runUntilDone(ctx, func(done func(error)) { l.replica.Import(records, func() { done(nil) }) })
 }
 
+// EvictEvents is replica.Replica.Evict.
+func (l *MissionLog) EvictEvents(ctx context.Context, ended replica.EndedIncident) (freedBytes int64, _ error) {
+	return awaitResult(ctx, l.handheld, func(done func(int64, error)) { l.replica.Evict(ended, done) })
+}
+
 // AskEverybody is replica.Replica.AskEverybody.
 func (l *MissionLog) AskEverybody(ctx context.Context) error {
 	return l.service.config.Loop.Call(ctx, l.replica.AskEverybody)

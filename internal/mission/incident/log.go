@@ -48,6 +48,7 @@ type Handheld interface {
 	ReadEvents(ctx context.Context, ids []message.ID) ([]*event.Record, error)
 	ListTopic(ctx context.Context, topic string) ([]message.ID, error)
 	ImportEvents(ctx context.Context, records []*event.Record) error
+	EvictEvents(ctx context.Context, ended replica.EndedIncident) (freedBytes int64, err error)
 	AskEverybody(ctx context.Context) error
 	SendEvent(ctx context.Context, request message.Request, options replica.Options) (message.Status, error)
 
@@ -118,6 +119,7 @@ type Log struct {
 	writeErr     error
 	tracker      positionTracker
 	assignments  assignmentTable
+	evictor      evictor
 }
 
 // New returns a log that is empty until Run has loaded it.
@@ -192,7 +194,7 @@ func (l *Log) followChanges(ctx context.Context) {
 			l.index.changeCount++ // the console requests the image again
 			l.mutex.Unlock()
 		case <-maintenance:
-			maintenance, maintenanceErr = nil, errors.Join(l.trackPositions(ctx), l.followAssignments(ctx), l.copyOwnMaydays(ctx))
+			maintenance, maintenanceErr = nil, errors.Join(l.trackPositions(ctx), l.followAssignments(ctx), l.copyOwnMaydays(ctx), l.evictIncidents(ctx))
 			l.writeChanges(ctx)
 		case <-ctx.Done():
 		}
@@ -208,7 +210,7 @@ func (l *Log) followChanges(ctx context.Context) {
 			maintenance = time.After(retryDelay)
 		case len(l.unwritten) > 0:
 			maintenance = time.After(writeDelay)
-		case len(l.tracker.records)+len(l.assignments) > 0 || l.revokedAssignees != nil:
+		case len(l.tracker.records)+len(l.assignments) > 0 || l.revokedAssignees != nil || l.isEvicting():
 			maintenance = time.After(trackingInterval)
 		}
 	}
@@ -338,6 +340,9 @@ func (l *Log) GetProgress() Progress {
 	progress := Progress{Cursor: l.status.InboxCursor, ChangeCount: l.index.changeCount, Changed: l.changed}
 	if err := cmp.Or(l.err, l.status.Err); err != nil {
 		progress.Faults = append(progress.Faults, "The incident log is not current: "+err.Error())
+	}
+	if l.status.IsFull {
+		progress.Faults = append(progress.Faults, "The incident log is full: new unlikely findings and long urgent messages are not listed here until the command post closes others or the disk has more space")
 	}
 	if l.status.LostCount > 0 {
 		progress.Faults = append(progress.Faults, "The incident log lost "+fold.FormatCount(l.status.LostCount, "record")+" to disk damage; other handhelds supply what they have")

@@ -75,6 +75,8 @@ type Status struct {
 	HasPendingAction bool   // an own action waits for the disk
 	LostCount        int    // of the events that this run has found damaged
 	Err              error  // why it has some events only in memory
+	ExcessBytes      int64  // that the subscriber should free with Evict
+	IsFull           bool   // it defers new events
 }
 
 // AwaitStatus calls done once the subscriber has been told of every event that the replica has been given, or a read fails.
@@ -85,7 +87,7 @@ func (r *Replica) AwaitStatus(done func(Status, error)) {
 			return
 		}
 		isDone = true
-		status := Status{InboxCursor: r.receivedCursor, LostCount: r.scrub.lostCount, Err: r.writeErr}
+		status := Status{InboxCursor: r.receivedCursor, LostCount: r.scrub.lostCount, Err: r.writeErr, ExcessBytes: r.getExcessBytes(), IsFull: r.isFull()}
 		if len(r.queue) > 0 {
 			status.InboxCursor = r.queue[0].priorCursor
 		}
@@ -105,9 +107,10 @@ func (r *Replica) AwaitStatus(done func(Status, error)) {
 type input struct {
 	record *event.Record
 	// audience is the set through which peer has sent record, or nil.
-	audience *audience
-	peer     mesh.NodeID
-	isOwn    bool
+	audience   *audience
+	peer       mesh.NodeID
+	isOwn      bool
+	isImported bool
 	// priorCursor is that of the last inbox entry before the step.
 	priorCursor uint64
 	apply       func(*transaction)
@@ -139,12 +142,13 @@ type Replica struct {
 	onChange                           func(Change)
 	onPairing                          func(*event.Record)
 
-	sets    setTable
-	members membershipCache
-	author  author
-	intents intentTable
-	repair  repairer
-	scrub   scrubber
+	sets      setTable
+	members   membershipCache
+	author    author
+	intents   intentTable
+	repair    repairer
+	scrub     scrubber
+	retention retention
 }
 
 // New recovers the replica from config.Store, and registers it with config.Network.
@@ -153,7 +157,9 @@ func New(config Config) *Replica {
 	r.sets = newSetTable(config.Store)
 	r.recoverIntents()
 	if value, err := config.Store.Get(cursorKey); err == nil {
-		r.lastCursor = wire.NewReader(value).Uint()
+		reader := wire.NewReader(value)
+		r.lastCursor, r.retention.sizeBytes = reader.Uint(), reader.Int()
+		r.retention.writtenCursor, r.retention.writtenBytes = r.lastCursor, r.retention.sizeBytes
 	}
 	r.startRepair()
 	for stored, err := range config.Store.Read(store.KeyRange{Prefix: ownPrefix, IsResidentOnly: true}) {
@@ -245,7 +251,7 @@ func (r *Replica) Import(records []*event.Record, done func()) {
 		unsigned.Witness = r.self
 		record := event.Sign(unsigned.Event, unsigned.Body, r.config.Signer)
 		record.ReceivedAt, record.RepeatedAt, record.Cursor, record.Origin, record.IsAddressed = unsigned.ReceivedAt, unsigned.RepeatedAt, unsigned.Cursor, unsigned.Origin, true
-		r.enqueue(input{record: record})
+		r.enqueue(input{record: record, isImported: true})
 	}
 	r.enqueue(input{done: done})
 }
@@ -308,11 +314,12 @@ func (r *Replica) applyQueue() {
 
 func (r *Replica) commit(t *transaction) {
 	r.RaiseCursor(t.lastCursor)
+	r.commitRetention(t)
+	for key, operation := range t.writes.All() { // changed may add an event again that this deletes
+		r.unwritten.Set(key, operation)
+	}
 	for _, changed := range t.changed.All() {
 		r.unwritten.Set(getEventKey(changed.ID), store.Operation{Key: getEventKey(changed.ID), Value: changed.encode(), Archive: true})
-	}
-	for key, operation := range t.writes.All() {
-		r.unwritten.Set(key, operation)
 	}
 	for _, added := range t.audiences {
 		r.sets.addSet(added)
@@ -368,9 +375,11 @@ func (r *Replica) writeChanges() {
 		cursor = r.queue[0].priorCursor
 	}
 	r.writing, r.unwritten, r.flushCallbacks = r.unwritten, ordered.Map[string, store.Operation]{}, nil
+	lastCursor, sizeBytes := r.lastCursor, r.retention.sizeBytes
 	finish := func(err error) {
 		r.finishWrite(err)
 		if err == nil {
+			r.recordWrite(lastCursor, sizeBytes)
 			r.unwrittenChanges = r.unwrittenChanges[min(changeCount, len(r.unwrittenChanges)):]
 		}
 		if err == nil && cursor != r.acknowledgedCursor && r.config.Acknowledge(cursor) {
@@ -392,7 +401,7 @@ func (r *Replica) writeChanges() {
 		finish(nil)
 		return
 	}
-	operations := []store.Operation{{Key: cursorKey, Value: wire.Buffer(nil).Uint(r.lastCursor), IsLazy: callbacks == nil}}
+	operations := []store.Operation{{Key: cursorKey, Value: wire.Buffer(nil).Uint(lastCursor).Int(sizeBytes), IsLazy: callbacks == nil}}
 	for _, operation := range r.writing.All() {
 		operations = append(operations, operation)
 	}

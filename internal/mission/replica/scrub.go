@@ -80,7 +80,7 @@ func (r *Replica) continueScrub() {
 
 func (t *transaction) scrubKey(key string) {
 	if _, item, isItem := parseItemKey(key); isItem {
-		if t.getEvent(event.ReadID(wire.NewReader([]byte(item.ID)))) == nil {
+		if t.getEventOrTombstone(event.ReadID(wire.NewReader([]byte(item.ID)))) == nil {
 			t.delete(key)
 		}
 	} else if stored := t.getEvent(event.ReadID(wire.NewReader([]byte(key[len(eventPrefix):])))); stored != nil {

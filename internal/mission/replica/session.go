@@ -14,8 +14,8 @@ import (
 // The kinds of packets.
 const (
 	kindCompare  byte = iota + 1 // a packet of setsync
-	kindExchange                 // a nonce, the items that the sender lacks, and events that the recipient lacks
-	kindEvents                   // the nonce, the number of those items that were handled, and their events
+	kindExchange                 // a nonce, whether the sender is full, the items that the sender lacks, and events that the recipient lacks
+	kindEvents                   // the nonce, whether the sender is full, the number of those items that were handled, and their events
 )
 
 const (
@@ -58,6 +58,10 @@ type session struct {
 	hasFailed        bool
 	peerIncarnation  mesh.Incarnation
 	offers           map[setID]offerState // of the sets that this handheld has left, and in which no surplus has been found
+	isPeerFull       bool
+	// writtenCursor is retention.writtenCursor at the start. mayHaveSurplus is set unless the peer has all events up to it.
+	writtenCursor  uint64
+	mayHaveSurplus bool
 
 	// One exchange is in flight at a time. It has the first pushedCount of surplus.
 	nonce        uint64
@@ -111,7 +115,8 @@ func (r *Replica) getSharedSet(peer mesh.NodeID, name string) *setsync.Set {
 
 func (r *Replica) startSession(peer mesh.NodeID) {
 	if len(r.getMembership(peer).Present) > 0 && len(r.getMembership(r.self).Present) > 0 {
-		r.repair.sessions.Set(peer, &session{peer: peer, comparisonCount: 1, nonce: r.config.Environment.Random.Uint64() >> 32})
+		r.repair.directories.Delete(peer) // it may precede writtenCursor
+		r.repair.sessions.Set(peer, &session{peer: peer, writtenCursor: r.retention.writtenCursor, comparisonCount: 1, nonce: r.config.Environment.Random.Uint64() >> 32})
 		r.repair.syncer.Start(peer, directoryName)
 	}
 }
@@ -129,6 +134,9 @@ func (r *Replica) handleDifference(peer mesh.NodeID, name string, missing, surpl
 		if len(surplus) > 0 {
 			delete(current.offers, id)
 		}
+		if found := r.sets.byID[id]; found != nil && found.audience.isBulk && !found.audience.isStatus && r.isFull() {
+			missing = nil
+		}
 		for _, item := range missing {
 			current.missing = append(current.missing, setItem{id, item})
 		}
@@ -140,7 +148,11 @@ func (r *Replica) handleDifference(peer mesh.NodeID, name string, missing, surpl
 	for _, item := range slices.SortedFunc(slices.Values(slices.Concat(missing, surplus)), setsync.Item.Compare) {
 		// While its disk refuses writes, the replica takes only what is urgent, since that stays in memory.
 		id, isBulk := readSetID(wire.NewReader([]byte(item.ID))), item.Time >= audience{isStatus: true, isBulk: true}.getPriority()
-		if recent := current.differingIDs[max(0, len(current.differingIDs)-1):]; !slices.Contains(recent, id) && (!isBulk || r.writeErr == nil) {
+		// A full replica takes no bulk roots, and compares them only to learn which of its own a command post has.
+		isDeferred := item.Time == audience{isBulk: true}.getPriority() && r.isFull() && !r.retention.needsConfirmation
+		if isDeferred || isBulk && r.writeErr != nil {
+			current.mayHaveSurplus = true
+		} else if recent := current.differingIDs[max(0, len(current.differingIDs)-1):]; !slices.Contains(recent, id) {
 			current.differingIDs = append(current.differingIDs, id)
 		}
 	}
@@ -173,6 +185,7 @@ func (r *Replica) advanceSession(current *session) {
 	case current.isReading:
 	case len(current.missing)+len(current.surplus) == 0:
 		if current.comparisonCount == 0 {
+			r.confirmEvents(current)
 			r.endSession(current)
 		}
 	case r.getNow() < current.nextSendAt || len(r.queue) > maxQueuedCount:
@@ -185,7 +198,7 @@ func (r *Replica) advanceSession(current *session) {
 
 func (r *Replica) sendExchange(current *session) {
 	current.isReading = true
-	r.readEvents(current.peer, current.surplus, func(events []byte, handledCount int) {
+	r.readEvents(current.peer, current.isPeerFull, current.surplus, func(events []byte, handledCount int) {
 		requested := current.missing[:min(len(current.missing), maxBatchCount)]
 		current.isReading, current.pushedCount, current.nextSendAt = false, handledCount, r.getNow()+exchangeTimeout<<current.attemptCount
 		current.nonce++
@@ -193,7 +206,7 @@ func (r *Replica) sendExchange(current *session) {
 			return
 		}
 		current.attemptCount++
-		packet := wire.Buffer{kindExchange}.Uint(current.nonce).Size(len(requested))
+		packet := wire.Buffer{kindExchange}.Uint(current.nonce).Bool(r.isFull()).Size(len(requested))
 		for _, entry := range requested {
 			packet = append(packet, entry.id[:]...).Text(entry.item.GetKey())
 		}
@@ -219,7 +232,7 @@ func (r *Replica) getAllowedBytes(peer mesh.NodeID, isBulk bool) float64 {
 }
 
 // readEvents encodes the events of the first handledCount of items that peer may have, each after its audience.
-func (r *Replica) readEvents(peer mesh.NodeID, items []setItem, done func(events []byte, handledCount int)) {
+func (r *Replica) readEvents(peer mesh.NodeID, isPeerFull bool, items []setItem, done func(events []byte, handledCount int)) {
 	items = items[:min(len(items), maxBatchCount)]
 	allowedBytes := map[bool]float64{false: r.getAllowedBytes(peer, false), true: r.getAllowedBytes(peer, true)}
 	var t *transaction
@@ -233,7 +246,7 @@ func (r *Replica) readEvents(peer mesh.NodeID, items []setItem, done func(events
 					break
 				}
 				stored := t.getEvent(event.ReadID(wire.NewReader([]byte(entry.item.ID))))
-				if stored != nil && slices.Contains(stored.setIDs, entry.id) && !r.mayHaveLeft(peer, stored) {
+				if stored != nil && slices.Contains(stored.setIDs, entry.id) && !r.mayHaveLeft(peer, stored) && (!isPeerFull || !t.isDeferrable(stored.Record, peer)) {
 					longer := event.AppendRecord(shared.audience.appendTo(events), stored.Record, !shared.audience.isStatus)
 					if len(events) > 0 && len(longer) > 2*maxExchangeBytes {
 						break
@@ -247,6 +260,9 @@ func (r *Replica) readEvents(peer mesh.NodeID, items []setItem, done func(events
 		}
 	}, func() {
 		r.reportDamage(t)
+		if current := r.repair.sessions.Get(peer); current != nil && (len(events) > 0 || t.err != nil) {
+			current.mayHaveSurplus = true
+		}
 		if !r.isPost(peer) {
 			r.repair.airtime.spentBytes += float64(len(events))
 		}
@@ -287,7 +303,7 @@ func (r *Replica) handlePacket(origin mesh.Peer, payload []byte) {
 }
 
 func (r *Replica) handleExchange(peer mesh.NodeID, reader *wire.Reader) {
-	nonce, requested := reader.Uint(), make([]setItem, reader.Count(maxBatchCount))
+	nonce, isPeerFull, requested := reader.Uint(), reader.Bool(), make([]setItem, reader.Count(maxBatchCount))
 	for index := range requested {
 		requested[index].id = readSetID(reader)
 		requested[index].item, _ = setsync.ParseKey(reader.Text()) // an invalid item names no event
@@ -296,16 +312,17 @@ func (r *Replica) handleExchange(peer mesh.NodeID, reader *wire.Reader) {
 		return
 	}
 	r.takeEvents(peer, reader)
-	r.readEvents(peer, requested, func(events []byte, handledCount int) {
-		r.sendPacket(peer, append(wire.Buffer{kindEvents}.Uint(nonce).Size(handledCount), events...))
+	r.readEvents(peer, isPeerFull, requested, func(events []byte, handledCount int) {
+		r.sendPacket(peer, append(wire.Buffer{kindEvents}.Uint(nonce).Bool(r.isFull()).Size(handledCount), events...))
 	})
 }
 
 func (r *Replica) handleEvents(peer mesh.NodeID, reader *wire.Reader) {
-	current, nonce, handledCount := r.repair.sessions.Get(peer), reader.Uint(), reader.Size()
+	current, nonce, isPeerFull, handledCount := r.repair.sessions.Get(peer), reader.Uint(), reader.Bool(), reader.Size()
 	if current == nil || reader.Err() != nil {
 		return
 	}
+	current.isPeerFull = isPeerFull
 	r.takeEvents(peer, reader)
 	if nonce != current.nonce || current.attemptCount == 0 || current.isReading {
 		return

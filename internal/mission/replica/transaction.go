@@ -40,6 +40,9 @@ func getEventKey(id message.ID) string { return string(event.AppendID(wire.Buffe
 func getOwnKey(id message.ID) string { return string(event.AppendID(wire.Buffer(ownPrefix), id)) }
 
 func (s *storedEvent) encode() []byte {
+	if s.isTombstone() {
+		return s.encodeTombstone()
+	}
 	buffer := event.AppendRecord(make(wire.Buffer, 0, len(s.Signed)+len(s.Body)+80), s.Record, true).
 		Int(s.ReceivedAt.UnixMilli()).Int(s.RepeatedAt.UnixMilli()).Uint(s.Cursor).Text(s.Origin).Bool(s.IsAddressed).Size(s.teamChangeCount)
 	buffer = event.AppendScopes(buffer, s.ImportedScopes).Text(string(s.ImportedBody))
@@ -50,6 +53,9 @@ func (s *storedEvent) encode() []byte {
 }
 
 func decodeStored(value []byte) (_ *storedEvent, isValid bool) {
+	if len(value) > 0 && value[0] == tombstoneMarker {
+		return decodeTombstone(value)
+	}
 	reader := wire.NewReader(value)
 	s := &storedEvent{Record: event.ReadRecord(reader)}
 	s.ReceivedAt, s.RepeatedAt = time.UnixMilli(reader.Int()).UTC(), time.UnixMilli(reader.Int()).UTC()
@@ -96,6 +102,11 @@ type transaction struct {
 	lastCursor uint64
 	hasDamage  bool
 	err        error
+
+	addedBytes        int64 // to retention.sizeBytes
+	deferredCount     uint64
+	needsConfirmation bool // see retention
+	needsRepair       bool // it has deleted a tombstone
 }
 
 func (r *Replica) beginTransaction() *transaction {
@@ -127,8 +138,8 @@ func (t *transaction) delete(key string) {
 	t.writes.Set(key, store.Operation{Key: key, Delete: true, Archive: true})
 }
 
-// getEvent returns nil for an event that the replica lacks.
-func (t *transaction) getEvent(id message.ID) *storedEvent {
+// getEventOrTombstone returns nil for an event that the replica lacks.
+func (t *transaction) getEventOrTombstone(id message.ID) *storedEvent {
 	stored, isRead := t.events[id]
 	if !isRead {
 		if value, isFound := t.get(getEventKey(id)); isFound {
@@ -214,8 +225,17 @@ func (t *transaction) addEvent(step *input) {
 	if added.IsDecision() && !isByPost || added.Body == nil && !added.Has(event.Status) {
 		return
 	}
-	stored, isNew := t.getEvent(added.ID), true
+	stored, isNew := t.getEventOrTombstone(added.ID), true
+	previousBytes := stored.estimateBytes()
 	switch {
+	case stored.isTombstone():
+		if step.audience != nil {
+			t.writeItem(stored, *step.audience)
+		}
+		return
+	case stored == nil && !step.isImported && r.exceedsShare(fullShare, t.addedBytes) && t.isDeferrable(&added, r.self):
+		t.deferredCount++
+		return
 	case stored == nil:
 		if added.Cursor == 0 {
 			added.Cursor = t.lastCursor + 1
@@ -239,6 +259,8 @@ func (t *transaction) addEvent(step *input) {
 	if isNew {
 		t.events[added.ID], t.news = stored, append(t.news, step)
 		t.changed.Set(added.ID, stored)
+		t.addedBytes += stored.estimateBytes() - previousBytes
+		t.recallRelated(&stored.Event)
 		t.indexEvent(stored)
 	}
 	// A peer may have derived a set from events that this replica lacks, and witnesses infer different scopes.
@@ -387,7 +409,7 @@ func (t *transaction) listRelated(ids []message.ID) (related []*event.Record) {
 			continue
 		}
 		isVisited[id] = true
-		stored := t.getEvent(id)
+		stored := t.getEventOrTombstone(id)
 		if stored == nil {
 			follow(id.String())
 			continue
@@ -395,6 +417,7 @@ func (t *transaction) listRelated(ids []message.ID) (related []*event.Record) {
 		related = append(related, stored.Record)
 		follow(stored.GetTopic())
 		switch {
+		case stored.isTombstone(): // shows the subscriber that the root is evicted, and not damaged
 		case stored.Has(event.Status):
 			if !stored.Has(event.Batch) || index < seedCount {
 				pending = append(pending, stored.ListSubjects()...)

@@ -71,6 +71,8 @@ type commandPost struct {
 	counters        mesh.Counters
 	readCount       int
 	records         *btree.Map[string, service.Record]
+	capacityBytes   int64 // of records; 0 for no limit
+	usedBytes       int64 // caches countUsedBytes
 	writeErr        error
 	readErrPrefix   string // if set, reads of the keys with it fail with store.ErrUnreadable
 	isSyncStalled   bool   // a new message stays pending, and its request times out

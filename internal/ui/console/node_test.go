@@ -2,6 +2,7 @@ package console
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -107,6 +108,24 @@ func (r *process) HasLostWrites() bool { return false }
 
 func (r *process) GetRestoreID() []byte { return r.p.getRecord(restoreIDKey).Value }
 
+func (r *process) GetUnusedBytes() int64 {
+	return max(0, cmp.Or(r.p.capacityBytes, 1<<40)-r.p.countUsedBytes())
+}
+
+// countUsedBytes needs the mutex. It returns 0 for a store without a capacity.
+func (p *commandPost) countUsedBytes() int64 {
+	if p.capacityBytes == 0 {
+		return 0
+	}
+	if p.usedBytes == 0 {
+		p.records.Scan(func(key string, record service.Record) bool {
+			p.usedBytes += int64(len(key) + len(record.Value))
+			return true
+		})
+	}
+	return p.usedBytes
+}
+
 func (r *process) Prefetch(probe, done func()) {
 	probe()
 	done()
@@ -160,6 +179,7 @@ func (p *commandPost) writeRecords(operations []store.Operation) error {
 }
 
 func (p *commandPost) storeRecords(operations []store.Operation) {
+	p.usedBytes = 0
 	for _, operation := range operations {
 		if operation.Delete {
 			p.records.Delete(operation.Key)
@@ -264,6 +284,10 @@ func (p *commandPost) ListTopic(_ context.Context, topic string) ([]message.ID, 
 func (p *commandPost) ImportEvents(ctx context.Context, records []*event.Record) error {
 	_, err := callReplica(ctx, p, func(r *replica.Replica, done func(any, error)) { r.Import(records, func() { done(nil, nil) }) })
 	return err
+}
+
+func (p *commandPost) EvictEvents(ctx context.Context, ended replica.EndedIncident) (int64, error) {
+	return callReplica(ctx, p, func(r *replica.Replica, done func(int64, error)) { r.Evict(ended, done) })
 }
 
 func (p *commandPost) AskEverybody(context.Context) error {
