@@ -77,15 +77,13 @@ func (r *receiver) listEarlyEntries(handheld mesh.NodeID, next *arrival) (isComp
 	return true
 }
 
-// listEarlyEntry releases entry, unless it has to wait for the disk. It adds no entry if the early one is deleted or damaged, or the list has passed it.
+// listEarlyEntry releases entry, unless it has to wait for the disk. It adds no entry if the early one is missing or damaged, or the list has passed it.
 func (r *receiver) listEarlyEntry(entry *earlyEntry, isUrgent bool, budget *scanBudget) (isReleased bool) {
-	key := formatKey(deliveryPrefix, entry.cursor)
 	if entry.cursor > r.inbox.lastCursor {
 		r.inbox.callWhenDurable(func() { r.acceptBuffered(entry.id.Sender.ID) })
 		return false
 	}
-	value, err := r.inbox.store.Get(key)
-	record := store.Record{Key: key, Value: value}
+	record, err := r.inbox.readEarly(entry)
 	if errors.Is(err, store.ErrUnreadable) || !budget.chargeRecord(record) {
 		return false
 	}
@@ -93,7 +91,7 @@ func (r *receiver) listEarlyEntry(entry *earlyEntry, isUrgent bool, budget *scan
 	delivery.Flag, delivery.WasEarly, delivery.senderRun = "", true, entry.run
 	// The early entry came after the latest one of the list, so its age is in no doubt.
 	if now := r.Clock.Now(); err == nil && !r.inbox.isBehindList(&delivery, provenance{now, true}) {
-		if !r.inbox.reserveSpace(len(value), isUrgent) && !r.inbox.chargeAllowances(&delivery, len(value)) {
+		if !r.inbox.reserveSpace(len(record.Value), isUrgent) && !r.inbox.chargeAllowances(&delivery, len(record.Value)) {
 			return false
 		}
 		r.inbox.appendDelivery(delivery, false, nil)

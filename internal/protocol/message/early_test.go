@@ -10,6 +10,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/protocol/duplicate"
+	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/virtual"
 )
@@ -180,6 +181,29 @@ func TestMessageIsStoredOnceTheRecipientOfItsPredecessorHasIt(t *testing.T) {
 	}
 	require.Equal(t, []mesh.NodeID{mesh.HandheldID(2)}, s.waitForState(second, Stored).Undelivered)
 	require.Equal(t, Queued, s.getStatus(first).State)
+}
+
+func TestEarlyMessageJoinsTheListAfterTheInboxHasDeletedIt(t *testing.T) {
+	s := newSplitStreamSwarm(t)
+	s.tuning.InboxRetentionMessages = 4
+	s.restartHandheld(1, nil)
+	s.Connect(mesh.HandheldID(1), mesh.DroneID(2))
+	s.Run(2 * blockedTimeout)
+	require.Equal(t, []string{"second (early)"}, s.readBodies(1))
+	for range 2 * s.tuning.InboxRetentionMessages {
+		s.handhelds[1].Acknowledge("", s.handhelds[1].inbox.lastCursor)
+		s.waitForState(s.sendText(1, "own", 1), Delivered)
+	}
+	require.NotContains(t, s.readBodies(1), "second (early)")
+	s.handhelds[1].Acknowledge("", s.handhelds[1].inbox.lastCursor)
+	s.Run(time.Second)
+	s.restartHandheld(1, nil)
+	s.ConnectAll()
+	s.waitUntilIdle()
+	require.Equal(t, []string{"own", "own", "first", "second"}, s.readBodies(1))
+	for record, err := range s.handhelds[1].Store.Read(store.KeyRange{Prefix: evictedEarlyPrefix}) {
+		require.Fail(t, "a copy outlasts its early entry", "key %q, error %v", record.Key, err)
+	}
 }
 
 func TestPredecessorOnOtherDronesCostsNoFloods(t *testing.T) {

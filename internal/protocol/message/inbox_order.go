@@ -2,6 +2,7 @@ package message
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -18,6 +19,8 @@ const (
 	positionPrefix = "m/f/"
 	// earlyPrefix precedes the ID of an earlyEntry.
 	earlyPrefix = "m/b/"
+	// evictedEarlyPrefix precedes the ID of an earlyEntry. The value is archived, and is its entry once the inbox has evicted that.
+	evictedEarlyPrefix = "m/B/"
 	// maxEarlyEntries bounds inboxOrder.early. The oldest beyond it stays beside the list for good.
 	maxEarlyEntries = maxArrivals
 )
@@ -219,6 +222,29 @@ func (b *inbox) holdEarly(entry *earlyEntry) {
 func (b *inbox) releaseEarly(entry *earlyEntry) {
 	b.deleteEarly(entry)
 	b.toggleEarly(entry, store.Operation{Delete: true})
+	b.queued.operations = append(b.queued.operations, store.Operation{Key: formatEvictedEarlyKey(entry.id), Delete: true, Archive: true})
+}
+
+func formatEvictedEarlyKey(id ID) string {
+	return string(appendID(wire.Buffer(evictedEarlyPrefix), id))
+}
+
+// keepIfEarly copies the record value of entry, which the inbox is about to delete or compact, if entry has yet to join the list. Keeping the entry
+// itself could fill the inbox, and so keep out its predecessor. For the same reason, the copies leave the store minFreeBytes.
+func (b *inbox) keepIfEarly(entry Delivery, value []byte) {
+	if b.early.Has(entry.ID) && entry.Flag == FlagEarly && b.store.GetUnusedBytes() >= minFreeBytes {
+		b.store.Write(nil, store.Operation{Key: formatEvictedEarlyKey(entry.ID), Value: slices.Clone(value), Archive: true})
+	}
+}
+
+// readEarly returns the record of entry, from keepIfEarly or else from the inbox.
+func (b *inbox) readEarly(entry *earlyEntry) (store.Record, error) {
+	key := formatKey(deliveryPrefix, entry.cursor)
+	value, err := b.store.Get(formatEvictedEarlyKey(entry.id))
+	if errors.Is(err, store.ErrNotFound) {
+		value, err = b.store.Get(key)
+	}
+	return store.Record{Key: key, Value: value}, err
 }
 
 func (b *inbox) toggleEarly(entry *earlyEntry, operation store.Operation) {

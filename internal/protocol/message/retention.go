@@ -188,6 +188,7 @@ func (b *inbox) evictAfter(scannedCursor *uint64, hasSpace func() bool) {
 		}
 		if !entry.IsCompacted {
 			b.retained = b.retained.add(-1, -len(entry.Body))
+			b.keepIfEarly(entry, record.Value)
 		}
 		if !b.awaitsOptionalReader(entry) {
 			b.evictedCursor, deletions = max(b.evictedCursor, entry.Cursor), append(deletions, store.Operation{Key: record.Key, Delete: true, Archive: true})
