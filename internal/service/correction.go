@@ -2,6 +2,7 @@ package service
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -55,7 +56,9 @@ func (r *Reporter) handleCorrection(final job.Status, received job.Correction, c
 		corrected, _ = parseResult(final.Kind, received.Output)
 	}
 	var isPostponed, isRevised bool
+	var updatedNote *Note
 	jobs.updateNote(final.ID, func(note *Note) {
+		updatedNote = note
 		correction := &Correction{State: received.State, Drone: received.Drone}
 		bestOutput := final.Output
 		if earlier := note.Correction; earlier != nil {
@@ -101,10 +104,13 @@ func (r *Reporter) handleCorrection(final job.Status, received job.Correction, c
 			}
 		}
 		// A rollback may have erased the committed result whose ground a command post has.
-		if len(committed.Footprints) > 0 || final.State != job.Succeeded && received.State != job.Recovered {
-			r.handheld.withdrawGround(final.ID, finish)
-		} else {
-			finish(nil)
-		}
+		hasGround := len(committed.Footprints) > 0 || final.State != job.Succeeded && received.State != job.Recovered
+		jobs.storeFrameFinding(newJob(final, encodeRecord(updatedNote)), func(err error) {
+			if hasGround {
+				r.handheld.withdrawGround(final.ID, func(sendErr error) { finish(cmp.Or(err, sendErr)) })
+			} else {
+				finish(err)
+			}
+		})
 	})
 }

@@ -42,6 +42,8 @@ type JobTable struct {
 	dueKeys   map[string]bool
 	undecided sync.Map // of undecidedJob, by job ID
 	waiters   waiterSet
+	// frameFindings holds the records of frameFindingPrefix: a client.Finding, by job ID.
+	frameFindings sync.Map
 }
 
 // refuseJob refuses a job that is not admitted, on any goroutine. If the job is not on disk, a crash could free

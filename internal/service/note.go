@@ -225,6 +225,7 @@ func (t *JobTable) setDueFlag(key string, isDue bool) {
 
 // recoverJobs resumes the unsent reports, and makes the previews of the open jobs whose input the ledger has.
 func (t *JobTable) recoverJobs() {
+	t.recoverFrameFindings()
 	var keys []string
 	records := map[string][]byte{}
 	for record, err := range t.member.Store.Read(store.KeyRange{Prefix: duePrefix, IsResidentOnly: true}) {

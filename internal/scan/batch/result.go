@@ -91,15 +91,15 @@ func (r Result) GetRow() Row {
 	return row
 }
 
-// parseScan returns the result of a frame's job.
+// parseScan returns the result of a frame's job, or of its correction. A result that is in doubt is an error, so it clears no video.
 func (r Result) parseScan() (executor.Result, error) {
 	switch {
 	case r.Err != nil:
 		return executor.Result{}, r.Err
 	case r.State == client.JobRefused:
 		return executor.Result{}, fmt.Errorf("job %w: %s", ErrRefused, r.Explanation)
-	case r.State != client.JobSucceeded:
+	case r.State != client.JobSucceeded || r.Correction != nil && r.Finding == client.FindingNotScanned:
 		return executor.Result{}, fmt.Errorf("job %w: %s", ErrFailed, r.Explanation)
 	}
-	return executor.ParseResult(r.Kind, r.Result)
+	return executor.ParseResult(r.Kind, r.GetBestResult())
 }

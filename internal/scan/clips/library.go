@@ -44,6 +44,8 @@ type record struct {
 	ShouldReport bool   `json:"report"`
 	// FinishSequence exceeds that of each video that finished earlier. It is zero in the records of earlier releases.
 	FinishSequence uint64 `json:"finish_sequence,omitempty"`
+	// FrameJobIDs names the jobs of a finished video, whose corrections it follows.
+	FrameJobIDs []string `json:"frame_job_ids,omitempty"`
 }
 
 type entry struct {
@@ -185,7 +187,7 @@ func (l *Library) ListVideos(user service.User) (videos []client.Video) {
 	defer l.mutex.Unlock()
 	for _, listed := range slices.Backward(l.entries) {
 		if user.CanSee(listed.SubmittedBy) {
-			videos = append(videos, listed.Video)
+			videos = append(videos, l.applyCorrections(listed.record))
 		}
 	}
 	return videos
@@ -204,7 +206,7 @@ func (l *Library) AwaitVideo(ctx context.Context, user service.User, id string, 
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return found.Video, ctx.Err()
+	return l.applyCorrections(found.record), ctx.Err()
 }
 
 // StopVideo begins to finish a video, whose rest becomes a gap.

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -45,7 +46,7 @@ func (l *Library) scanVideo(ctx context.Context, scanning *entry, submitted clie
 		if final.State != job.Succeeded {
 			return executor.Result{}, fmt.Errorf("job %s: %s %s", final.State, final.Reason, final.Detail)
 		}
-		return executor.ParseResult(final.Kind, final.Output)
+		return executor.ParseResult(final.Kind, final.GetBestOutput())
 	}
 	var report *video.Report
 	err := l.decoders.Acquire(ctx, 1)
@@ -59,7 +60,7 @@ func (l *Library) scanVideo(ctx context.Context, scanning *entry, submitted clie
 	if err != nil && ctx.Err() != nil {
 		err = errStopped
 	}
-	return l.finishVideo(scanning, applyOutcome(submitted, report, jobIDs, err), !errors.Is(err, errDiskRead))
+	return l.finishVideo(scanning, applyOutcome(submitted, report, jobIDs, err), slices.Sorted(maps.Values(jobIDs)), !errors.Is(err, errDiskRead))
 }
 
 func newFrameRequest(submitted client.Video, clipDigest string, frame video.Frame) service.JobRequest {
@@ -138,7 +139,7 @@ func applyOutcome(finished client.Video, report *video.Report, jobIDs map[float6
 }
 
 // finishVideo publishes an outcome. Unless isFinal, the stored record stays unfinished, so the next start repeats the scan.
-func (l *Library) finishVideo(scanning *entry, finished client.Video, isFinal bool) (isSaved bool) {
+func (l *Library) finishVideo(scanning *entry, finished client.Video, frameJobIDs []string, isFinal bool) (isSaved bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	earlier := l.selectEntriesLocked(client.VideoFinished)
@@ -150,7 +151,7 @@ func (l *Library) finishVideo(scanning *entry, finished client.Video, isFinal bo
 		l.removeEntryLocked(slices.MinFunc(earlier, func(a, b *entry) int { return cmp.Compare(a.FinishSequence, b.FinishSequence) }))
 	}
 	finished.ProgressS, finished.Batch, finished.IsWithdrawn = scanning.ProgressS, scanning.Batch, scanning.IsWithdrawn
-	scanning.Video = finished
+	scanning.Video, scanning.FrameJobIDs = finished, frameJobIDs
 	if !isFinal {
 		return false
 	}
