@@ -43,7 +43,7 @@ A change of the code shifts a seed's random numbers, so these seeds reproduce on
 
 | Generator | Seeds | What is known |
 |---|---|---|
-| `console.TestRandomHistoriesConverge` | 4 of 4,600, then 1 of 720 | Three have probable fixes. In 3094, only a former team member had a position event. The last one's log was lost. A seed does not repeat its history exactly |
+| `console.TestRandomHistoriesConverge` | 4 of 4,600, then 1 of 720, then 3 of 1,080 | Seven have [a fix](mission-log-check.md#a-second-round-of-histories). For 3850, 20819 and 50054 the cause is inferred from the symptom, because a seed does not repeat its history. The log of the one in 720 was lost. With the fixes, 1,640 new histories passed |
 
 ## A test that passes by the luck of its seed
 

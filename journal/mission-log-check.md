@@ -33,12 +33,54 @@ The oracle still trusts the fold for the grouping of sightings and for markers.
 | An assignee with a blank disk got no position | A higher action on the sender's other incident named the same position event, and ended its grant | No action ends the grant of a position |
 | The replacement of a post listed its predecessor's orders as new urgent messages | Only the handheld's own ID counted as the author | The predecessors count too |
 
-With all these fixes, 719 of 720 histories from seed 3000 passed. One of the seeds 3690 to 3719 failed, and its log was deleted unread. Five further runs of those seeds passed, so its cause is unknown.
+With all these fixes, 719 of 720 histories from seed 3000 passed. One of the seeds 3690 to 3719 failed, and its log was deleted unread. Five further runs of those seeds passed, so its cause is unknown. It may be one of those in the next section.
 
 Wrong guesses:
 
 - The fold first took the highest position and dropped it unless it named the mayday. A later position for another incident then hid the right one at the post, and not at the assignee. The random histories found that. Each set of names is now its own register.
 - A stored cancellation cannot be repeated after a restart. A disk image that is put back looks like a crash, so the mayday that comes back may be the later one. That case is a known issue.
+
+## A second round of histories
+
+3 of 1,080 new histories failed (50047, 50054 and 51451). A seed is no reproduction: 50047 and 50054 each passed 100 further runs, because one
+difference in scheduling changes all later operations. A failed history now logs its operations, its events and their holders.
+Each cause below has a test in `history_regression_test.go` that fails without its fix.
+
+| Seed | Failure | Cause | Fix | Evidence |
+|---|---|---|---|---|
+| 50047 | A mayday stayed open after a cancellation | That cancellation left out the runs that an earlier one had ended, and no surviving handheld had the earlier one | It names those too | The failure's events |
+| 50054 | The handhelds never stopped sending | Two open maydays of one person had equal clocks after a disk loss, and the sender took their positions in map order | It sorts them | Inferred. The test has the same symptom, and such a tie arose in 1 of 240 histories |
+| None | The same | An incident whose root is damaged never showed the sent position | A position is sent once until the incident changes | Found by reading for 50054 |
+| 51451, and perhaps 20819 | An assignee had no card | It lacked the private mayday whose closure separates two incidents, merged them, and the other assignment won | A replaced action links no maydays, and two assignments never merge | The failure's events |
+| 3850 | Stored findings differed from the fold | A team move changed which sightings may merge but not the stored record, so no neighbor was searched | Every finding of a requested event is searched | Inferred. The test has the same symptom |
+| 3094 | An assignee had a position that the post lacked | Only a former team member had the event | It offers its sets of that team to the posts | Recorded earlier |
+
+Options that were rejected:
+
+- For 51451, the first fix alone. A constructed variant, in which only the private mayday was ever closed, still lost the card.
+- Separating two assignments only where a mayday is missing between them. A post that has all three may merge them, and the loser would keep a card. The update that says so does not reach the readers of an all-hands mayday.
+- For 3094, listing a left set in the directory. It never becomes equal again, so each round would list the team's later events. Pushing it without a comparison would send every body after each start of a post.
+
+The offer adds no packet type and no constant. It costs some privacy: a former member learns the IDs and times of its team's later events.
+
+With these fixes, 1,640 histories from seed 100000 passed, and so did the seeds 3690 to 3719 and five runs each of 2602, 3094, 3850 and 20819.
+That bounds the failure rate only to about 1 in 550, at 95% confidence.
+
+## Two witnesses of one message
+
+`TestMissionStoredByAnEarlierVersionOpensWhole` failed once on a loaded host: a phone lacked an assigned finding. It looked like a race of the import, but a sleep of 15 s before the check reproduced it.
+The loss followed every first repair, and the test usually read the incidents before that. Four runs on one core passed.
+
+A rescuer attests an imported finding with its own handheld in the scopes. The post's version names only the author and the posts, and it replaced the rescuer's, because only a trusted version can be passed on.
+The assignee was then the only reader. The same replacement removed the text of an all-hands mayday if the post could not tell which of two texts had gone to all hands.
+
+| Option | Result |
+|---|---|
+| Never replace the own version | Peers refuse its signature, so the sets never become equal |
+| Merge the two bodies field by field | One version's position could get the other's source |
+| Store the own scopes and body beside the version that is passed on | Chosen. It also covers a repair that precedes the import |
+
+The test now reads the incidents again after the post's comparisons. The import also lost a mayday's `latest_text` in that ambiguous case. It now travels in the last private mayday of the incident.
 
 ## What held on real processes
 

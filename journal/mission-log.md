@@ -40,9 +40,9 @@ Afterwards, 4 of 4,600 histories failed (seeds from 1000, 2000 and 20000). Gorou
 
 | Seed | Failure | Cause |
 |---|---|---|
-| 3094 | An assignee had a position that the post lacked. | Only a former team member still had that event, and it passes on no body. |
+| 3094 | An assignee had a position that the post lacked. | Only a former team member still had that event, and it passed on no body. [Fixed](mission-log-check.md#a-second-round-of-histories). |
 | 2602 | An assignee had another position than the post. | An action on another incident ended the grant of a shared position. [Fixed](mission-log-check.md), after the seed showed it again. |
-| 3850 | A rescuer's stored findings were grouped differently than the fold of its events. | Probably a team move, which is now handled. It did not recur, so that is unconfirmed. |
+| 3850 | A rescuer's stored findings were grouped differently than the fold of its events. | Probably a team move. Two faults with that symptom are fixed; [the second](mission-log-check.md#a-second-round-of-histories) left the stored record unchanged. |
 | 20819 | An assignee had no card for a reopened mayday. | Probably a mayday between two others that it may not read. A history with that cause is [fixed](mission-log-check.md); this seed was not run again. |
 
 600 histories from seed 30000 passed the [stricter oracle](mission-log-check.md).
