@@ -14,7 +14,7 @@ func TestEveryMutationMatchesTheSourceAndCompiles(t *testing.T) {
 		t.Run(current.name, func(t *testing.T) {
 			overlayPath, err := current.writeOverlay(t.TempDir())
 			require.NoError(t, err)
-			arguments := []string{"build", "-overlay", overlayPath}
+			arguments := []string{"build", "-gcflags=-N -l", "-overlay", overlayPath} // optimization and inlining take a third of the time
 			for _, change := range current.edits {
 				arguments = append(arguments, "./internal/"+path.Dir(change.path))
 			}

@@ -14,6 +14,7 @@ import (
 )
 
 func TestSilentUncompressedAudioIsNoDamage(t *testing.T) {
+	samplevideo.RunInParallel(t)
 	for name, codec := range map[string]string{"a.wmv": "pcm_s16le", "a.mpg": "pcm_s16be", "ima.wmv": "adpcm_ima_wav", "ms.wmv": "adpcm_ms"} {
 		clip := samplevideo.RunFFmpeg(t, "-loop", "1", "-framerate", "10", "-i", "empty.jpg", "-f", "lavfi", "-i", "anullsrc=r=48000", "-t", "8", "-c:v", "libx264", "-pix_fmt", "yuv420p", "-c:a", codec, name)
 		_, err := scanContent(t, clip, findNobody)
@@ -22,6 +23,7 @@ func TestSilentUncompressedAudioIsNoDamage(t *testing.T) {
 }
 
 func TestZeroedSectorOfAFrameThatIsInterleavedWithAudioIsAGap(t *testing.T) {
+	samplevideo.RunInParallel(t)
 	for name, codec := range map[string]string{"a.wmv": "pcm_s16le", "a.mpg": "pcm_s16be", "ms.wmv": "adpcm_ms"} {
 		for _, audio := range []string{"anullsrc=r=48000:cl=mono", "sine=r=48000"} {
 			clip := samplevideo.RunFFmpeg(t, "-f", "lavfi", "-i", "color=gray:s=320x256:r=10,noise=c0s=8:c0f=t", "-f", "lavfi", "-i", audio, "-t", "2",
@@ -45,6 +47,7 @@ func TestZeroedSectorOfAFrameThatIsInterleavedWithAudioIsAGap(t *testing.T) {
 }
 
 func TestZeroedSectorsThatAdjoinSilenceAreAGap(t *testing.T) {
+	samplevideo.RunInParallel(t)
 	for _, name := range []string{"wmv2.wmv", "msmpeg4.wmv", "mjpeg.wmv", "msmpeg4v2.avi", "mjpeg.avi", "ffv1.avi", "mjpeg.mov"} {
 		t.Run(name, func(t *testing.T) {
 			codec, _, _ := strings.Cut(name, ".")
@@ -66,6 +69,7 @@ func TestZeroedSectorsThatAdjoinSilenceAreAGap(t *testing.T) {
 }
 
 func TestZeroedMPEGFrameBetweenSilentAudioIsAGap(t *testing.T) {
+	samplevideo.RunInParallel(t)
 	for _, codec := range []string{"mpeg1video", "mpeg2video"} {
 		t.Run(codec, func(t *testing.T) {
 			encodeClip := func(rateArguments ...string) []byte {

@@ -43,6 +43,7 @@ func requireGap(t *testing.T, content []byte, reason string, unscannedS float64)
 }
 
 func TestIntactClipIsClearedAndAJoinedOneIsNot(t *testing.T) {
+	samplevideo.RunInParallel(t)
 	for name, arguments := range map[string][]string{
 		"a.mp4": h264Arguments, "fragmented.mp4": {"-movflags", "frag_keyframe+empty_moov"}, "a.mkv": h264Arguments, "a.flv": h264Arguments,
 		"a.avi": {"-q:v", "3"}, "a.wmv": {"-q:v", "3"}, "mjpeg.mov": {"-c:v", "mjpeg", "-vf", "pad=960:720"},
@@ -60,6 +61,7 @@ func TestIntactClipIsClearedAndAJoinedOneIsNot(t *testing.T) {
 }
 
 func TestZeroedSectorsInAFrameAreAGapUpToTheNextKeyFrame(t *testing.T) {
+	samplevideo.RunInParallel(t)
 	for _, name := range []string{"a.mp4", "a.mkv", "a.ts"} {
 		clip := encodeStill(t, "empty.jpg", append(slices.Clone(h264Arguments), name)...)
 		for _, offset := range []int{len(clip) * 60 / 100 &^ 511, len(clip) * 70 / 100 &^ 511, len(clip)*80/100 + 1} { // in the second key frame
@@ -71,6 +73,7 @@ func TestZeroedSectorsInAFrameAreAGapUpToTheNextKeyFrame(t *testing.T) {
 }
 
 func TestLostTransportPacketsAreAGap(t *testing.T) {
+	samplevideo.RunInParallel(t)
 	const packetBytes = 188
 	clip := encodeStill(t, "empty.jpg", "-pix_fmt", "yuv420p", "-c:v", "libx265", "-preset", "ultrafast", "-crf", "12", "-x265-params", "log-level=none:pools=1:scenecut=0:open-gop=0", "a.ts")
 	_, err := scanContent(t, clip, findNobody)
@@ -82,6 +85,7 @@ func TestLostTransportPacketsAreAGap(t *testing.T) {
 }
 
 func TestClipThatIsCutBetweenTwoFramesHasAGap(t *testing.T) {
+	samplevideo.RunInParallel(t)
 	avi := encodeStill(t, "empty.jpg", "-c:v", "mjpeg", "a.avi")
 	end := bytes.Index(avi, []byte("movi")) + 4
 	for range 15 {
@@ -98,6 +102,7 @@ func TestClipThatIsCutBetweenTwoFramesHasAGap(t *testing.T) {
 }
 
 func TestPersonIsFoundInTheLowBitsOfA16BitClip(t *testing.T) {
+	samplevideo.RunInParallel(t)
 	clip := samplevideo.RunFFmpeg(t, "-i", "person.jpg", "-vf", "format=gray16le,geq='if(lt(X,60)*lt(Y,100),22500,21030+lum(X,Y)/328)'", "-c:v", "ffv1", "counts.mkv")
 	report, err := scanContent(t, clip, scanForPeople)
 	require.NoError(t, err)
@@ -105,6 +110,7 @@ func TestPersonIsFoundInTheLowBitsOfA16BitClip(t *testing.T) {
 }
 
 func TestStaticBarsAndOverlaysDoNotHideMotion(t *testing.T) {
+	samplevideo.RunInParallel(t)
 	for _, overlay := range []string{"pad=910:512:135:0", "drawbox=20:20:200:40:white:fill,drawbox=420:450:200:40:black:fill"} {
 		filter := "hstack=3,format=yuv420p,lutyuv=y=110+val/12,loop=39:1,crop=640:512:n*32:0,settb=1/10,setpts=N," + overlay
 		clip := samplevideo.RunFFmpeg(t, "-i", "empty.jpg", "-i", "person.jpg", "-i", "empty.jpg", "-filter_complex", filter, "-r", "10", "-preset", "ultrafast", "-crf", "8", "a.mp4")
@@ -119,6 +125,7 @@ func TestStaticBarsAndOverlaysDoNotHideMotion(t *testing.T) {
 }
 
 func TestForeignSidecarIsIgnoredIfTheTrackStatesNoDuration(t *testing.T) {
+	samplevideo.RunInParallel(t)
 	path := filepath.Join(t.TempDir(), "clip.flv")
 	require.NoError(t, os.WriteFile(path, encodeStill(t, "person.jpg", "-t", "1", "a.flv"), 0o600))
 	require.NoError(t, os.WriteFile(ListSidecarPaths(path)[0], samplevideo.FormatTelemetry(), 0o600))
@@ -128,12 +135,14 @@ func TestForeignSidecarIsIgnoredIfTheTrackStatesNoDuration(t *testing.T) {
 }
 
 func TestJoinedTransportStreamsHaveNoGap(t *testing.T) {
+	samplevideo.RunInParallel(t)
 	report, err := scanContent(t, bytes.Repeat(encodeStill(t, "empty.jpg", "-t", "2", "-r", "25", "a.ts"), 3), findNobody)
 	require.NoError(t, err)
 	require.Equal(t, executor.VerdictNobodyFound, report.Verdict)
 }
 
 func TestGapOfATruncatedWMVReachesItsStatedEnd(t *testing.T) {
+	samplevideo.RunInParallel(t)
 	clip := encodeStill(t, "empty.jpg", "-g", "5", "-q:v", "3", "a.wmv")
 	requireGap(t, clip[:len(clip)/2], "missing or unreadable", 5.9)
 }
@@ -167,6 +176,7 @@ frame:0    pts:40      pts_time:0.04
 }
 
 func TestErasedSectorsAreAGapButFillerDataIsNot(t *testing.T) {
+	samplevideo.RunInParallel(t)
 	clip := encodeStill(t, "empty.jpg", append(slices.Clone(h264Arguments), "a.mp4")...)
 	for percent := 60; percent < 90; percent += 10 {
 		damaged := slices.Clone(clip)
@@ -183,6 +193,7 @@ func TestErasedSectorsAreAGapButFillerDataIsNot(t *testing.T) {
 }
 
 func TestTrackThatStartsLateInATransportStreamIsAGap(t *testing.T) {
+	samplevideo.RunInParallel(t)
 	encodePart := func(pid string) []byte {
 		return encodeStill(t, "empty.jpg", "-t", "4", "-pix_fmt", "yuv420p", "-c:v", "libx264", "-preset", "ultrafast", "-muxrate", "6M", "-mpegts_start_pid", pid, "a.ts")
 	}
@@ -193,6 +204,7 @@ func TestTrackThatStartsLateInATransportStreamIsAGap(t *testing.T) {
 }
 
 func TestZeroedSectorsAnywhereInAWMVAreAGap(t *testing.T) {
+	samplevideo.RunInParallel(t)
 	clip := encodeStill(t, "empty.jpg", "-g", "1", "-q:v", "2", "a.wmv")
 	for offset := len(clip) / 2 &^ 511; offset < len(clip)/2+32<<10; offset += 4096 {
 		damaged := slices.Clone(clip)
@@ -203,6 +215,7 @@ func TestZeroedSectorsAnywhereInAWMVAreAGap(t *testing.T) {
 }
 
 func TestZerosThatFillTheLastBlockAreNoGapUnlessFragmentsMayFollow(t *testing.T) {
+	samplevideo.RunInParallel(t)
 	const blockBytes = 1 << 20
 	padClip := func(clip []byte) []byte { return append(clip, make([]byte, blockBytes-len(clip)%blockBytes)...) }
 	for _, name := range []string{"a.avi", "a.mp4"} {
@@ -215,6 +228,7 @@ func TestZerosThatFillTheLastBlockAreNoGapUnlessFragmentsMayFollow(t *testing.T)
 }
 
 func TestStuffingInAProgramStreamIsNoGapButTheLostEndOfAPackIs(t *testing.T) {
+	samplevideo.RunInParallel(t)
 	const packBytes = 2048
 	clip := encodeStill(t, "empty.jpg", "-t", "2", "-r", "25", "-c:v", "mpeg2video", "-b:v", "4M", "-minrate", "4M", "-maxrate", "4M", "-bufsize", "2M", "a.mpg")
 	runs := zerorun.FindRuns(clip, 0, len(clip))
@@ -237,11 +251,13 @@ func TestStuffingInAProgramStreamIsNoGapButTheLostEndOfAPackIs(t *testing.T) {
 }
 
 func TestHotSurfaceInA16BitClipIsAGap(t *testing.T) {
+	samplevideo.RunInParallel(t)
 	clip := samplevideo.RunFFmpeg(t, "-i", "empty.jpg", "-vf", "format=gray16le,geq='7200+mod(X*X+Y,5)+X/64+lt(X,60)*lt(Y,60)*(500+X)'", "-c:v", "ffv1", "counts.mkv")
 	requireGap(t, clip, "much hotter or colder", 0)
 }
 
 func TestDamagedClipGivesTheSameFramesInEachDecoding(t *testing.T) {
+	samplevideo.RunInParallel(t)
 	clip := samplevideo.RunFFmpeg(t, "-loop", "1", "-framerate", "1", "-t", "100", "-i", "person.jpg", "-vf", "format=yuv420p,noise=c0s=4:c0f=t",
 		"-c:v", "libx264", "-preset", "veryfast", "-g", "10", "-threads", "1", "-movflags", "faststart", "a.mp4")
 	path := filepath.Join(t.TempDir(), "a.mp4")

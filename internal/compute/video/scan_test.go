@@ -61,6 +61,7 @@ func TestPersonInSeveralFramesIsOneLocatedDetection(t *testing.T) {
 }
 
 func TestFrameCountFollowsTheMovementWithoutTelemetry(t *testing.T) {
+	samplevideo.RunInParallel(t)
 	hovering, err := scanContent(t, samplevideo.RunFFmpeg(t, "-loop", "1", "-i", "empty.jpg", "-t", "8", "-r", "10", "-vf", "format=yuv420p,noise=c0s=4:c0f=t", "-preset", "ultrafast", "hover.mp4"), scanForPeople)
 	require.NoError(t, err)
 	require.Equal(t, 5, hovering.FrameCount)
@@ -75,6 +76,7 @@ func TestFrameCountFollowsTheMovementWithoutTelemetry(t *testing.T) {
 }
 
 func TestClipIsNeverClearedOnAPart(t *testing.T) {
+	samplevideo.RunInParallel(t)
 	clip := samplevideo.EncodeFlight(t, "empty.jpg", "-sn", "-movflags", "faststart")
 	damaged := slices.Clone(clip)
 	clear(damaged[len(clip)*45/100 : len(clip)*55/100])
@@ -103,6 +105,7 @@ func TestClipIsNeverClearedOnAPart(t *testing.T) {
 }
 
 func TestPersonIsFollowedThroughTheViewWithoutTelemetry(t *testing.T) {
+	samplevideo.RunInParallel(t)
 	report, err := scanContent(t, samplevideo.EncodeFlight(t, "person.jpg", "-sn"), scanForPeople)
 	require.NoError(t, err)
 	require.Len(t, report.Detections, 1)
@@ -111,6 +114,7 @@ func TestPersonIsFollowedThroughTheViewWithoutTelemetry(t *testing.T) {
 }
 
 func TestSecondVideoTrackIsAGap(t *testing.T) {
+	samplevideo.RunInParallel(t)
 	clip := samplevideo.RunFFmpeg(t, "-i", "empty.jpg", "-i", "person.jpg", "-map", "0", "-map", "1", "-c", "copy", "two.mkv")
 	report, err := scanContent(t, clip, scanForPeople)
 	require.ErrorContains(t, err, "2 video tracks")
@@ -118,6 +122,7 @@ func TestSecondVideoTrackIsAGap(t *testing.T) {
 }
 
 func TestBlankPartIsAGap(t *testing.T) {
+	samplevideo.RunInParallel(t)
 	clip := samplevideo.RunFFmpeg(t, "-loop", "1", "-framerate", "10", "-i", "empty.jpg", "-t", "4", "-vf", "format=yuv420p,drawbox=t=fill:enable='gte(t,2)'", "-preset", "ultrafast", "-crf", "8", "blank.mkv")
 	report, err := scanContent(t, clip, scanForPeople)
 	require.NoError(t, err)
@@ -196,6 +201,7 @@ func TestStreamErrorsOmitCredentials(t *testing.T) {
 }
 
 func TestFramesAfterAChangeOfSizeAreAGap(t *testing.T) {
+	samplevideo.RunInParallel(t)
 	small := samplevideo.RunFFmpeg(t, "-loop", "1", "-i", "empty.jpg", "-t", "1", "-vf", "scale=80:64", "small.ts")
 	large := samplevideo.RunFFmpeg(t, "-loop", "1", "-i", "person.jpg", "-t", "1", "large.ts")
 	report, err := scanContent(t, slices.Concat(small, large), func(context.Context, Frame) (executor.Result, error) {
@@ -209,12 +215,14 @@ func TestFramesAfterAChangeOfSizeAreAGap(t *testing.T) {
 }
 
 func TestOversizedFramesAreNotDecoded(t *testing.T) {
+	samplevideo.RunInParallel(t)
 	report, err := scanContent(t, samplevideo.RunFFmpeg(t, "-f", "lavfi", "-i", "color=s=5120x2700", "-frames", "1", "-preset", "ultrafast", "large.mp4"), scanForPeople)
 	require.ErrorContains(t, err, "5120x2700")
 	require.Nil(t, report)
 }
 
 func TestTrimmedClipGetsNoPositionFromTheWholeSidecar(t *testing.T) {
+	samplevideo.RunInParallel(t)
 	path := filepath.Join(t.TempDir(), "clip.mp4")
 	require.NoError(t, os.WriteFile(path, samplevideo.EncodeFlight(t, "person.jpg", "-sn", "-ss", "3"), 0o600))
 	require.NoError(t, os.WriteFile(ListSidecarPaths(path)[0], samplevideo.FormatTelemetry(), 0o600))

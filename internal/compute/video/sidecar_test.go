@@ -15,6 +15,7 @@ import (
 )
 
 func TestSidecarIsUsedIfItMatchesOrIsChosen(t *testing.T) {
+	samplevideo.RunInParallel(t)
 	const ownTime, otherTime, verified, unverified, ignored = "2024-05-05T18:14:58Z", "2024-05-06T00:40:00Z", "verified", "unverified", "ignored"
 	timed := samplevideo.FormatTelemetry()
 	untimed := bytes.ReplaceAll(timed, []byte("2024-05-06"), nil)

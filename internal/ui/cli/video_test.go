@@ -15,6 +15,9 @@ import (
 )
 
 func TestSubmitMergesTheFramesOfAClip(t *testing.T) {
+	if delegateToChildProcess(t) {
+		return
+	}
 	clip, card := samplevideo.EncodeFlight(t, "person.jpg", "-movflags", "faststart"), t.TempDir()
 	swarm, _ := startSwarm(t)
 	path := filepath.Join(card, "DJI_0001_T.MP4")
@@ -38,6 +41,9 @@ func TestSubmitMergesTheFramesOfAClip(t *testing.T) {
 }
 
 func TestWatchSubmitsTheFramesOfAClipOnce(t *testing.T) {
+	if delegateToChildProcess(t) {
+		return
+	}
 	card := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(card, "a.mp4"), samplevideo.EncodeFlight(t, "person.jpg"), 0o600))
 	swarm, profileDirectory := startSwarm(t)

@@ -24,6 +24,9 @@ import (
 )
 
 func TestWatchScansAnotherImageWithTheSameNameSizeAndTime(t *testing.T) {
+	if delegateToChildProcess(t) {
+		return
+	}
 	startSwarm(t)
 	card := &watchedCard{t: t, directory: t.TempDir(), tablePath: filepath.Join(t.TempDir(), "table.geojson")}
 	writeImage := func(lastByte byte) {
@@ -44,6 +47,9 @@ func TestWatchScansAnotherImageWithTheSameNameSizeAndTime(t *testing.T) {
 }
 
 func TestWatchScansAVideoAgainAfterAReadErrorAndAfterItsTelemetryArrives(t *testing.T) {
+	if delegateToChildProcess(t) {
+		return
+	}
 	card := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(card, "a.mp4"), samplevideo.EncodeFlight(t, "person.jpg", "-sn"), 0o600))
 	swarm, _ := startSwarm(t)
@@ -60,6 +66,9 @@ func TestWatchScansAVideoAgainAfterAReadErrorAndAfterItsTelemetryArrives(t *test
 }
 
 func TestWatchContinuesAfterAVideoWhoseFramesFail(t *testing.T) {
+	if delegateToChildProcess(t) {
+		return
+	}
 	card := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(card, "a.mp4"), samplevideo.EncodeFlight(t, "person.jpg"), 0o600))
 	require.NoError(t, os.WriteFile(filepath.Join(card, "b.jpg"), sampledata.PersonImage, 0o600))
@@ -75,6 +84,9 @@ func TestWatchContinuesAfterAVideoWhoseFramesFail(t *testing.T) {
 }
 
 func TestWatchRetriesTheFailedFramesOfAnEarlierRun(t *testing.T) {
+	if delegateToChildProcess(t) {
+		return
+	}
 	card := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(card, "a.mp4"), samplevideo.EncodeFlight(t, "person.jpg"), 0o600))
 	swarm, _ := startSwarm(t)
@@ -96,6 +108,9 @@ func TestWatchRetriesTheFailedFramesOfAnEarlierRun(t *testing.T) {
 }
 
 func TestSubmitScansAVideoWhoseDecoderWasKilled(t *testing.T) {
+	if delegateToChildProcess(t) {
+		return
+	}
 	path := filepath.Join(t.TempDir(), "a.mp4")
 	require.NoError(t, os.WriteFile(path, samplevideo.EncodeFlight(t, "person.jpg"), 0o600))
 	startSwarm(t)
@@ -104,6 +119,9 @@ func TestSubmitScansAVideoWhoseDecoderWasKilled(t *testing.T) {
 }
 
 func TestLateTelemetryDoesNotReportAWithdrawnVideoAgain(t *testing.T) {
+	if delegateToChildProcess(t) {
+		return
+	}
 	swarm, _ := startSwarm(t)
 	card := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(card, "a.mp4"), samplevideo.EncodeFlight(t, "person.jpg", "-sn"), 0o600))
@@ -118,6 +136,9 @@ func TestLateTelemetryDoesNotReportAWithdrawnVideoAgain(t *testing.T) {
 }
 
 func TestWatchGivesEachFileThatItCannotScanARow(t *testing.T) {
+	if delegateToChildProcess(t) {
+		return
+	}
 	startSwarm(t)
 	card := t.TempDir()
 	for _, name := range []string{"a.mp4", "b.mp4"} {
@@ -131,6 +152,9 @@ func listOpenReports(jobs []client.Job) []client.Job {
 }
 
 func TestLateTelemetryIsReportedForTheFramesThatAreNotWithdrawn(t *testing.T) {
+	if delegateToChildProcess(t) {
+		return
+	}
 	swarm, _ := startSwarm(t)
 	card := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(card, "a.mp4"), samplevideo.EncodeFlight(t, "person.jpg", "-sn"), 0o600))
@@ -151,6 +175,9 @@ func TestLateTelemetryIsReportedForTheFramesThatAreNotWithdrawn(t *testing.T) {
 }
 
 func TestLateTelemetryReportsANewPersonBesideAWithdrawnFrame(t *testing.T) {
+	if delegateToChildProcess(t) {
+		return
+	}
 	// The view seems to stand still, so only telemetry selects a frame from 2.4 s to 3.6 s.
 	const filter = "[1]crop=64:64:288:224,split[first][second];[0][first]overlay=60:60:enable='between(t,1.9,2.2)'[partial];" +
 		"[partial][second]overlay=500:400:enable='between(t,2.4,3.6)',format=yuv420p"
@@ -197,6 +224,9 @@ func startInterruptibleWatch(t *testing.T, swarm *inprocess.Swarm, card string) 
 }
 
 func TestWithdrawalOfAnInterruptedScanIsRemembered(t *testing.T) {
+	if delegateToChildProcess(t) {
+		return
+	}
 	swarm, _ := startSwarm(t)
 	card := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(card, "a.mp4"), samplevideo.EncodeFlight(t, "person.jpg", "-sn"), 0o600))
@@ -208,6 +238,9 @@ func TestWithdrawalOfAnInterruptedScanIsRemembered(t *testing.T) {
 }
 
 func TestWithdrawalDoesNotMuteAnotherVideoWithItsNameAndBatch(t *testing.T) {
+	if delegateToChildProcess(t) {
+		return
+	}
 	swarm, _ := startSwarm(t)
 	card := t.TempDir()
 	watchUntilFrame := startInterruptibleWatch(t, swarm, card)
@@ -221,6 +254,9 @@ func TestWithdrawalDoesNotMuteAnotherVideoWithItsNameAndBatch(t *testing.T) {
 }
 
 func TestWithdrawalOfAPartlyScannedVideoIsRemembered(t *testing.T) {
+	if delegateToChildProcess(t) {
+		return
+	}
 	swarm, _ := startSwarm(t)
 	card, clip := t.TempDir(), samplevideo.EncodeFlight(t, "person.jpg", "-sn", "-movflags", "faststart")
 	require.NoError(t, os.WriteFile(filepath.Join(card, "a.mp4"), clip[:len(clip)*9/10], 0o600))
@@ -234,6 +270,9 @@ func TestWithdrawalOfAPartlyScannedVideoIsRemembered(t *testing.T) {
 }
 
 func TestWatchScansAVideoAgainWithACorrectedSidecarOfTheSameSize(t *testing.T) {
+	if delegateToChildProcess(t) {
+		return
+	}
 	swarm, _ := startSwarm(t)
 	card, jobCount := t.TempDir(), 0
 	require.NoError(t, os.WriteFile(filepath.Join(card, "a.mp4"), samplevideo.EncodeFlight(t, "person.jpg", "-sn"), 0o600))
@@ -246,6 +285,9 @@ func TestWatchScansAVideoAgainWithACorrectedSidecarOfTheSameSize(t *testing.T) {
 }
 
 func TestWatchUsesTheSidecarOfAnotherRecordingOnlyIfItIsChosen(t *testing.T) {
+	if delegateToChildProcess(t) {
+		return
+	}
 	swarm, _ := startSwarm(t)
 	card := writeFlightWithSidecar(t)
 	require.NoError(t, os.WriteFile(filepath.Join(card, "a.SRT"), samplevideo.FormatNextDayTelemetry(), 0o600))
@@ -261,6 +303,9 @@ func TestWatchUsesTheSidecarOfAnotherRecordingOnlyIfItIsChosen(t *testing.T) {
 }
 
 func TestWatchIgnoresTheSidecarOfTheNextRecording(t *testing.T) {
+	if delegateToChildProcess(t) {
+		return
+	}
 	swarm, _ := startSwarm(t)
 	card := writeFlightWithSidecar(t)
 	watchUntil(t, card, 1)
@@ -273,6 +318,9 @@ func TestWatchIgnoresTheSidecarOfTheNextRecording(t *testing.T) {
 }
 
 func TestFrameKeepsItsImageDigestWhenItsTelemetryArrives(t *testing.T) {
+	if delegateToChildProcess(t) {
+		return
+	}
 	swarm, _ := startSwarm(t)
 	card := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(card, "a.mp4"), samplevideo.EncodeFlight(t, "person.jpg", "-sn"), 0o600))
@@ -294,6 +342,9 @@ func TestFrameKeepsItsImageDigestWhenItsTelemetryArrives(t *testing.T) {
 }
 
 func TestMovedVideoOfAnEarlierReleaseGetsNoSecondRow(t *testing.T) {
+	if delegateToChildProcess(t) {
+		return
+	}
 	_, profileDirectory := startSwarm(t)
 	card := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(card, "a.mp4"), samplevideo.EncodeFlight(t, "person.jpg", "-sn"), 0o600))
@@ -335,6 +386,9 @@ func observeFrames(t *testing.T, swarm *inprocess.Swarm, onFrame func(name, body
 }
 
 func TestWatchKeepsAScanDuringWhichTheNextSidecarArrives(t *testing.T) {
+	if delegateToChildProcess(t) {
+		return
+	}
 	swarm, _ := startSwarm(t)
 	card := writeFlightWithSidecar(t)
 	var isReplaced, lacksOwnTelemetry atomic.Bool
@@ -350,6 +404,9 @@ func TestWatchKeepsAScanDuringWhichTheNextSidecarArrives(t *testing.T) {
 }
 
 func TestWatchFinishesAnInterruptedScanWithoutTheNextSidecar(t *testing.T) {
+	if delegateToChildProcess(t) {
+		return
+	}
 	swarm, _ := startSwarm(t)
 	card := writeFlightWithSidecar(t)
 	startInterruptibleWatch(t, swarm, card)("a.mp4#t=3")
@@ -389,6 +446,9 @@ func scanFirstFrames(t *testing.T, swarm *inprocess.Swarm, card string) (lateFra
 }
 
 func TestWatchFinishesAPartialScanWithoutTheNextSidecar(t *testing.T) {
+	if delegateToChildProcess(t) {
+		return
+	}
 	swarm, _ := startSwarm(t)
 	card := writeFlightWithSidecar(t)
 	lateFrames := scanFirstFrames(t, swarm, card)
@@ -399,6 +459,9 @@ func TestWatchFinishesAPartialScanWithoutTheNextSidecar(t *testing.T) {
 }
 
 func TestWatchFinishesAPartialScanOfACopiedVideoWithItsOwnSidecar(t *testing.T) {
+	if delegateToChildProcess(t) {
+		return
+	}
 	swarm, _ := startSwarm(t)
 	card := writeFlightWithSidecar(t)
 	lateFrames := scanFirstFrames(t, swarm, card)
@@ -409,6 +472,9 @@ func TestWatchFinishesAPartialScanOfACopiedVideoWithItsOwnSidecar(t *testing.T) 
 }
 
 func TestWatchReportsADamagedVideoOnceAfterItsSidecarIsGone(t *testing.T) {
+	if delegateToChildProcess(t) {
+		return
+	}
 	for name, changeSidecar := range map[string]func(path string) error{
 		"replaced": func(path string) error { return os.WriteFile(path, samplevideo.FormatNextDayTelemetry(), 0o600) },
 		"removed":  os.Remove,
@@ -429,6 +495,9 @@ func TestWatchReportsADamagedVideoOnceAfterItsSidecarIsGone(t *testing.T) {
 }
 
 func TestWatchFinishesAPartialScanWithACopyOfItsSidecarAndThenDeletesIt(t *testing.T) {
+	if delegateToChildProcess(t) {
+		return
+	}
 	swarm, profileDirectory := startSwarm(t)
 	card := writeFlightWithSidecar(t)
 	lateFrames := scanFirstFrames(t, swarm, card)
@@ -459,6 +528,9 @@ func interruptAtFirstFrame(t *testing.T, swarm *inprocess.Swarm, card string) {
 }
 
 func TestWatchUsesTheCopyOfItsSidecarAfterAnInterruptionBeforeTheFirstResponse(t *testing.T) {
+	if delegateToChildProcess(t) {
+		return
+	}
 	swarm, _ := startSwarm(t)
 	card := writeFlightWithSidecar(t)
 	interruptAtFirstFrame(t, swarm, card)
@@ -475,6 +547,9 @@ func TestWatchUsesTheCopyOfItsSidecarAfterAnInterruptionBeforeTheFirstResponse(t
 }
 
 func TestWatchRepeatsAnInterruptedRescanWithTheCopyOfItsSidecar(t *testing.T) {
+	if delegateToChildProcess(t) {
+		return
+	}
 	for name, changeSidecar := range map[string]func(path string) error{
 		"replaced": func(path string) error { return os.WriteFile(path, samplevideo.FormatNextDayTelemetry(), 0o600) },
 		"removed":  os.Remove,
@@ -500,6 +575,9 @@ func TestWatchRepeatsAnInterruptedRescanWithTheCopyOfItsSidecar(t *testing.T) {
 }
 
 func TestWatchScansWithASidecarThatIsRemovedAfterItWasCopied(t *testing.T) {
+	if delegateToChildProcess(t) {
+		return
+	}
 	swarm, _ := startSwarm(t)
 	card := writeFlightWithSidecar(t)
 	scanFirstFrames(t, swarm, card)
@@ -519,6 +597,9 @@ func TestWatchScansWithASidecarThatIsRemovedAfterItWasCopied(t *testing.T) {
 }
 
 func TestWithdrawalIsRememberedAfterAnInterruptionOfParallelRequests(t *testing.T) {
+	if delegateToChildProcess(t) {
+		return
+	}
 	for name, isResumedFirst := range map[string]bool{"resumed": true, "corrected": false} {
 		t.Run(name, func(t *testing.T) {
 			swarm, _ := startSwarm(t)
@@ -570,6 +651,9 @@ func interruptParallelRequests(t *testing.T, swarm *inprocess.Swarm, card, dropp
 }
 
 func TestWithdrawalDoesNotMuteAnotherVideoWhoseFirstRequestWasLost(t *testing.T) {
+	if delegateToChildProcess(t) {
+		return
+	}
 	swarm, _ := startSwarm(t)
 	card, flags := t.TempDir(), []string{"--kind=person", "--batch=flight"}
 	require.NoError(t, os.WriteFile(filepath.Join(card, "a.mp4"), samplevideo.EncodeFlight(t, "person.jpg", "-sn", "-crf", "9"), 0o600))
@@ -584,6 +668,9 @@ func TestWithdrawalDoesNotMuteAnotherVideoWhoseFirstRequestWasLost(t *testing.T)
 }
 
 func TestWithdrawalIsRememberedAfterAKillWithoutASidecar(t *testing.T) {
+	if delegateToChildProcess(t) {
+		return
+	}
 	swarm, _ := startSwarm(t)
 	card, flags := t.TempDir(), []string{"--kind=person", "--batch=flight"}
 	require.NoError(t, os.WriteFile(filepath.Join(card, "a.mp4"), samplevideo.EncodeFlight(t, "person.jpg", "-sn"), 0o600))
@@ -599,6 +686,9 @@ func TestWithdrawalIsRememberedAfterAKillWithoutASidecar(t *testing.T) {
 }
 
 func TestWithdrawalIsRememberedWithAJournalOfAnEarlierRelease(t *testing.T) {
+	if delegateToChildProcess(t) {
+		return
+	}
 	swarm, _ := startSwarm(t)
 	card, flags := writeFlightWithSidecar(t), []string{"--kind=person", "--batch=flight"}
 	startProxy(t, swarm, func(writer http.ResponseWriter, request *http.Request, proxy http.Handler) {

@@ -71,6 +71,9 @@ func (c *watchedCard) requireScans(fileCount, personCount int) {
 }
 
 func TestStalledOrMovedFileIsScannedOnceAndTheTableSurvivesARestart(t *testing.T) {
+	if delegateToChildProcess(t) {
+		return
+	}
 	for name, c := range map[string]struct {
 		frameCount, stalledBytes int
 		isClosedInStall          bool
@@ -113,6 +116,9 @@ func TestStalledOrMovedFileIsScannedOnceAndTheTableSurvivesARestart(t *testing.T
 }
 
 func TestRunWithoutReportsKeepsTheRowsOfTheSharedJournal(t *testing.T) {
+	if delegateToChildProcess(t) {
+		return
+	}
 	startSwarm(t)
 	card := &watchedCard{t: t, directory: t.TempDir(), tablePath: filepath.Join(t.TempDir(), "table.geojson")}
 	path := filepath.Join(card.directory, "a.jpg")

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -54,14 +55,23 @@ func newCommand(tb testing.TB, arguments ...string) *exec.Cmd {
 	return command
 }
 
+// flightCache holds the clips of EncodeFlight by their arguments.
+var flightCache sync.Map
+
 // EncodeFlight returns an H.264 clip that passes over middleImage, between two copies of empty.jpg. It has a
 // telemetry track unless outputArguments has -sn, and the creation time at which FormatTelemetry starts.
 func EncodeFlight(tb testing.TB, middleImage string, outputArguments ...string) []byte {
+	key := fmt.Sprintf("%q %q", middleImage, outputArguments)
+	if clip, isCached := flightCache.Load(key); isCached {
+		return slices.Clone(clip.([]byte))
+	}
 	filter := fmt.Sprintf("[0][1][0]hstack=3,format=yuv420p,loop=%d:1,crop=640:512:n*%d:0,settb=1/1000,setpts=N*%d", frameCount-1, pixelsPerFrame, frameIntervalMS)
-	return RunFFmpeg(tb, slices.Concat([]string{
+	clip := RunFFmpeg(tb, slices.Concat([]string{
 		"-i", "empty.jpg", "-i", middleImage, "-i", "flight.srt", "-filter_complex", filter, "-r", "20", "-g", "20",
 		"-c:v", "libx264", "-preset", "superfast", "-crf", "8", "-threads", "1", "-c:s", "mov_text", "-metadata", "creation_time=2024-05-06T00:00:00Z",
 	}, outputArguments, []string{"flight.mp4"})...)
+	flightCache.Store(key, slices.Clone(clip))
+	return clip
 }
 
 // FormatTelemetry returns the flight's subtitles in the format of a DJI Mavic 3T.
