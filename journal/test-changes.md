@@ -371,3 +371,27 @@ A model that wrote none of the redesigns restored the tests that they had delete
 | `TestRevocationReleasesCopiesWithoutClaimingDelivery` | Weaker: it looked at one drone's log | Both logs must empty while both messages are `stored`. One drone's revocation no longer releases the other's entry, since a drone deletes only for a bulletin that it has verified; the test now requires that |
 | `TestMessagesCrossAPartitionWithoutGPS` | Weaker: 3 copies for each message instead of 2 | Restored to 2; its seed needs 1.91. On seeds 2 to 7, f8f3d34d needs 1.82 to 2.83 (2.38 in all), and this version 1.65 to 2.91 (2.24). So there is no regression, but the bound holds for this seed only, and a change of the random numbers can break it. Each version fails the timing on one of seeds 1 to 8, as the known issue says |
 | `TestHandheldThatMissedAFloodGetsAUnicast…` | Deleted with the unicast, and nothing limited the time of the repair | `TestHandheldThatMissedAnAllHandsMessageGetsItAgainPromptly` has the same 2.1 s until `delivered` and the same single repetition, on 10 seeds |
+
+## The two race fixes of 594a3575
+
+A model that wrote neither fix read both, with the code that they test. Both are as strict as before.
+
+| Test | Verdict |
+|---|---|
+| `TestBackupOfADroneRestoresItsCopies` waits for a count above zero | Accepted. `recoverCopies` loads every copy in one call on the event loop, where the metrics are also read, so the first count above zero is the whole count. The fixture's lone drone kept its 19 copies for 70 s, so the time of the read does not matter. A restore that loses any copy still fails |
+| `persons.test.js` finds its template by its text among the last 20 entries | Accepted. Only the setup changed. The mocked cursors may now equal those of later real entries, but the page keeps a list for each type and identifies entries by ID. This verdict is from reading alone |
+
+## Shorter runs of the tests of clips
+
+The tests of `submit --watch` and of damaged clips ran one after another, and kept less than one core busy. They now run three at a time, after their package's serial tests.
+The limit of three bounds the load on other packages' tests, and tests of live streams stay serial because they measure time.
+Each parallel test of `ui/cli` has its own process, because the commands read environment variables. No assertion, limit, seed or workload changed.
+
+| Package | Before | After | Change |
+|---|---|---|---|
+| `ui/cli` | 375 s | 175 s, and 142 s as the mean of two more runs | Parallel tests; a process encodes each sample clip once |
+| `compute/video` | 207 s | 114 s, and 77 s as the mean of three more runs | The same. The processor time is about equal, 176 s and 169 s |
+| `tools/mutate` | 2.1 s for a mutation of `protocol/job` | 1.4 s | It compiles with `-N -l` |
+
+The host had 32 cores and a load average of 45 to 70, so the times are noisy. `GOMAXPROCS` was 4 before and 6 after.
+`compute/sandbox` is unchanged: `TestInterruptedHandlerContinuesInItsNextStep` takes 47 of its 49 s, for 500,000 bytes in time slices of 1 µs, which is its workload.
