@@ -21,6 +21,7 @@ type verifiableRunner struct {
 	*digestRunner
 	buildID   uint64
 	getDefect func(Task) (byte, error)
+	isEmpty   bool // of each Summary
 }
 
 func newVerifiableRunner(base *digestRunner) *verifiableRunner {
@@ -40,7 +41,7 @@ func (r *verifiableRunner) IsRepeatable(string, Work) bool { return true }
 func (r *verifiableRunner) ResumeIdleWork()                {}
 
 func (r *verifiableRunner) Summarize(_ string, output []byte) Summary {
-	return Summary{Digest: ComputeDigest(output), IsEmpty: true}
+	return Summary{Digest: ComputeDigest(output), IsEmpty: r.isEmpty}
 }
 
 func (r *verifiableRunner) GetKnownScan() (Task, uint64) {
@@ -63,6 +64,15 @@ func newVerifiedSwarm(t *testing.T, droneCount int, tuning Tuning) *verifiedSwar
 	s.handleCorrections()
 	s.ConnectAll()
 	s.Run(time.Second)
+	return s
+}
+
+// newEmptyResultSwarm returns three drones whose results all count as having no detections.
+func newEmptyResultSwarm(t *testing.T) *verifiedSwarm {
+	s := newVerifiedSwarm(t, 3, Tuning{Split: SplitNever})
+	for id := range s.drones {
+		s.getRunner(id).isEmpty = true
+	}
 	return s
 }
 
@@ -349,7 +359,7 @@ func (s *verifiedSwarm) sumCounter(name string) (total int) {
 }
 
 func TestSaturatedDronesStillRepeatOneEmptyResultInTwenty(t *testing.T) {
-	s := newVerifiedSwarm(t, 3, Tuning{Split: SplitNever})
+	s := newEmptyResultSwarm(t)
 	require.True(t, s.saturateDrones(5*time.Minute, func() bool { return s.sumCounter("job_repeats_dropped") >= 600 }))
 	assert.GreaterOrEqual(t, s.sumCounter("job_repeats"), 600/maxDroppedRepeats-2*len(s.drones), "each drone may have one open and one due")
 	assert.Positive(t, s.sumCounter("job_repeats_required"))
@@ -358,7 +368,7 @@ func TestSaturatedDronesStillRepeatOneEmptyResultInTwenty(t *testing.T) {
 }
 
 func TestExcludedStandbyHasItsSaturatedNeighborsRepeatItsShare(t *testing.T) {
-	s := newVerifiedSwarm(t, 3, Tuning{Split: SplitNever})
+	s := newEmptyResultSwarm(t)
 	excluded := s.drones[mesh.DroneID(0)]
 	excluded.worker.scheduler.verifier.excludeSelf("test")
 	require.True(t, s.saturateDrones(4*time.Minute, func() bool { return excluded.Environment.Counters["job_repeats_dropped"] >= 200 }))
@@ -366,7 +376,7 @@ func TestExcludedStandbyHasItsSaturatedNeighborsRepeatItsShare(t *testing.T) {
 }
 
 func TestFaultThatTheKnownImageMissesIsFoundOnSaturatedDrones(t *testing.T) {
-	s, faulty := newVerifiedSwarm(t, 3, Tuning{Split: SplitNever}), mesh.DroneID(1)
+	s, faulty := newEmptyResultSwarm(t), mesh.DroneID(1)
 	s.saturateDrones(20*time.Second, func() bool { return false })
 	s.corruptScans(faulty, isAnyTask)
 	require.True(t, s.saturateDrones(30*time.Second, func() bool { return len(s.listExcluded()) > 0 }))
