@@ -21,6 +21,7 @@ const (
 	// A survey pings a drone from each of surveyPartCount ranges of path costs, and the surveyFarthestCount costliest.
 	surveyPartCount, surveyFarthestCount = 6, 4
 	// A survey repeats its pings every surveyRetryInterval, and ends without the missing answers after surveyTimeout.
+	// On a mesh whose answers take longer, it repeats them after the slowest recent round trip, up to surveyTimeout.
 	surveyRetryInterval, surveyTimeout = 500 * time.Millisecond, 3 * time.Second
 	// distanceLifetime is how long a measured distance counts, and the interval of the surveys that find no drone far enough.
 	distanceLifetime = 10 * time.Second
@@ -37,7 +38,8 @@ type survey struct {
 	distances           ordered.Map[mesh.NodeID, measuredDistance]
 	unanswered          []mesh.NodeID
 	startedAt, pingedAt time.Duration
-	reachableCount      int // at startedAt, or the least since
+	reachableCount      int           // at startedAt, or the least since
+	slowestRoundTrip    time.Duration // of the pongs; each survey halves it
 	hasStarted          bool
 	checkedAt           time.Duration // of the latest advanceSurvey
 }
@@ -49,13 +51,17 @@ func (t *copyTable) getFix() geo.Fix {
 	return t.config.Navigator.GetFix()
 }
 
-func (t *copyTable) handlePing(origin mesh.NodeID, pingedAt time.Duration) {
+func (t *copyTable) handlePing(origin mesh.NodeID, pingedAt time.Duration, isUrgent bool) {
 	fix := t.getFix()
 	record := t.scratch[:0].Byte(typePong).Duration(pingedAt).Bool(fix.Valid)
 	if fix.Valid {
 		record = record.Point(fix.Position, 1)
 	}
-	t.sendRecord(origin, mesh.ClassControl, record)
+	class := mesh.ClassControl
+	if isUrgent {
+		class = mesh.ClassUrgent
+	}
+	t.sendRecord(origin, class, record)
 }
 
 func (t *copyTable) handlePong(origin mesh.Peer, reader *wire.Reader) {
@@ -67,6 +73,7 @@ func (t *copyTable) handlePong(origin mesh.Peer, reader *wire.Reader) {
 		return
 	}
 	s := &t.survey
+	s.slowestRoundTrip = max(s.slowestRoundTrip, min(t.getNow()-pingedAt, surveyTimeout))
 	if index := slices.Index(s.unanswered, origin.ID); index >= 0 {
 		s.unanswered = slices.Delete(s.unanswered, index, index+1)
 		t.getPeer(origin.ID) // so that the pong is its first proof of life
@@ -100,13 +107,13 @@ func (t *copyTable) advanceSurvey() bool {
 	s.unanswered = slices.DeleteFunc(s.unanswered, func(id mesh.NodeID) bool { return now > s.startedAt+surveyTimeout || !slices.Contains(reachable, id) })
 	if len(s.unanswered) == 0 && (!s.hasStarted || now > s.startedAt+distanceLifetime || len(reachable) != s.reachableCount) {
 		t.countEvent("custody_surveys")
-		s.hasStarted, s.startedAt, s.pingedAt, s.reachableCount = true, now, now-surveyRetryInterval, len(reachable)
-		s.unanswered = t.drawSample(reachable)
+		s.hasStarted, s.startedAt, s.pingedAt, s.reachableCount = true, now, now-surveyTimeout, len(reachable)
+		s.unanswered, s.slowestRoundTrip = t.drawSample(reachable), s.slowestRoundTrip/2
 	}
-	if now >= s.pingedAt+surveyRetryInterval {
+	if now >= s.pingedAt+max(surveyRetryInterval, s.slowestRoundTrip) {
 		s.pingedAt = now
 		for _, id := range s.unanswered {
-			t.sendPing(id)
+			t.sendPing(id, mesh.ClassControl)
 		}
 	}
 	return len(s.unanswered) > 0

@@ -188,7 +188,7 @@ func (t *copyTable) confirmHolder(c *Copy, h *holder) {
 	h.outgoing.Close()
 	h.isConfirmed, h.isRepair, h.outgoing = true, false, nil
 	if h.queryAt = t.getNow(); h.isInformed && !c.isSurplus() {
-		h.queryAt += verifyMinInterval
+		h.queryAt += t.getMinVerifyInterval(c)
 	}
 	if h.ID == c.partnerID {
 		for _, other := range slices.Clone(c.holders) {

@@ -146,7 +146,7 @@ func (t *copyTable) pingIfDue(p *peer, now time.Duration) {
 	case missedCount == 0 && (!p.isAwaited || isRouted && p.isTrusted(p.Incarnation, now)), missedCount == deadPingCount:
 		interval = idlePingDelay
 	case missedCount == 0 && isLinked && !link.IsSuspect:
-		interval = maxPingInterval // most uploads end before that
+		interval = min(maxPingInterval+2*link.QueueDelay, idlePingDelay) // most uploads and confirmations end before that
 	case missedCount > 0 && isRouted:
 		interval = max(p.roundTrip, slowPingInterval)
 	case missedCount < suspectPingCount:
@@ -159,7 +159,11 @@ func (t *copyTable) pingIfDue(p *peer, now time.Duration) {
 		t.config.Environment.WakeBy(dueAt)
 		return
 	}
-	t.sendPing(p.ID)
+	class := mesh.ClassControl
+	if missedCount >= 2 && missedCount%2 == 0 && !isRouted {
+		class = mesh.ClassUrgent // a contended link holds control datagrams, and a flood of urgent ones can delay this
+	}
+	t.sendPing(p.ID, class)
 	p.pingedAt = now
 	if missedCount < deadPingCount {
 		p.pingTimes = append(p.pingTimes, now)
@@ -170,7 +174,7 @@ func (t *copyTable) pingIfDue(p *peer, now time.Duration) {
 	}
 }
 
-func (t *copyTable) sendPing(destination mesh.NodeID) {
+func (t *copyTable) sendPing(destination mesh.NodeID, class mesh.Class) {
 	t.countEvent("custody_pings")
-	t.sendRecord(destination, mesh.ClassControl, t.scratch[:0].Byte(typePing).Duration(t.getNow()))
+	t.sendRecord(destination, class, t.scratch[:0].Byte(typePing).Duration(t.getNow()).Bool(class == mesh.ClassUrgent))
 }

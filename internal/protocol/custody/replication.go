@@ -45,7 +45,7 @@ func (r *replicator) handleRecord(origin mesh.Peer, reader *wire.Reader) {
 			r.handleRelease(origin.ID, id, receipt)
 		}
 	case typePing:
-		r.handlePing(origin.ID, reader.Duration())
+		r.handlePing(origin.ID, reader.Duration(), reader.Bool())
 	case typePong:
 		r.handlePong(origin, reader)
 	case typeSearch:
@@ -211,7 +211,7 @@ func (r *replicator) applyHolderState(c *Copy, h *holder, incarnation mesh.Incar
 	case c.isSurplus() && !isAnswer:
 		h.queryAt = now // the primary has become ready to vouch
 	case !c.isSurplus() && h.isConfirmed && isSynced && (!h.isInformed || received.flags&flagQuery != 0):
-		h.queryAt = now + c.getVerifyInterval(now) // this exchange verifies both copies
+		h.queryAt = now + r.getVerifyInterval(c, now) // this exchange verifies both copies
 	}
 	h.isInformed = h.isInformed || isInformed
 	switch {

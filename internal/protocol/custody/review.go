@@ -10,9 +10,14 @@ const (
 	maxVerifiedCount                     = 128 // in one review
 )
 
+// getMinVerifyInterval spares the copies whose receipt is not yet overdue.
+func (t *copyTable) getMinVerifyInterval(c *Copy) time.Duration {
+	return max(verifyMinInterval, t.releaseTimes[c.Protocol].getOverdueAge())
+}
+
 // getVerifyInterval is longer on other drones than the primary, whose query verifies both copies.
-func (c *Copy) getVerifyInterval(now time.Duration) time.Duration {
-	interval := min(max(now-c.createdAt, verifyMinInterval), verifyMaxInterval)
+func (t *copyTable) getVerifyInterval(c *Copy, now time.Duration) time.Duration {
+	interval := min(max(now-c.createdAt, t.getMinVerifyInterval(c)), verifyMaxInterval)
 	if !c.IsPrimary() {
 		interval += interval / 4
 	}
@@ -39,7 +44,7 @@ func (r *repairer) reviewCopies(now time.Duration) {
 		}
 		for _, h := range c.holders {
 			if queryCount < maxVerifiedCount && now >= h.queryAt {
-				h.queryAt = now + c.getVerifyInterval(now)
+				h.queryAt = now + r.getVerifyInterval(c, now)
 				c.closeIncoming()
 				r.sendState(h.ID, c.getDistantClass(), c, flagQuery)
 				queryCount++

@@ -18,17 +18,14 @@ const (
 )
 
 // releaseTime estimates the time from the arrival of an item to its receipt.
-type releaseTime struct{ mean, deviation time.Duration }
+type releaseTime struct{ estimate mesh.DelayEstimate }
 
 func (r *releaseTime) getOverdueAge() time.Duration {
-	return min(max(r.mean+4*r.deviation, minWaitTime), maxWaitTime)
+	return min(max(r.estimate.GetTimeout(), minWaitTime), maxWaitTime)
 }
 
 func (r *releaseTime) addSample(age time.Duration) {
-	const gainDivisor = 32
-	difference := min(age, 2*r.getOverdueAge()) - r.mean
-	r.mean += difference / gainDivisor
-	r.deviation += (difference.Abs() - r.deviation) / gainDivisor
+	r.estimate.AddSample(min(age, 2*r.getOverdueAge()))
 }
 
 // recordRelease takes a sample from c, unless it has waited or a repair explains its age.

@@ -15,7 +15,7 @@ import (
 const (
 	kindSubmit         byte = iota + 1 // sender to drone: the lag of its event loop, the age of the message, the predecessors that are not yet stored, and an envelope
 	kindRefusal                        // drone to sender: ID, cause
-	kindProgress                       // among sender and custodians: ID, partner (0 unless confirmed), bitmap of delivered recipients, throttle interval
+	kindProgress                       // among sender and custodians: ID, partner (0 unless confirmed), bitmap of delivered recipients, throttle interval, feedback timeout
 	kindDeliver                        // holder to recipient: an envelope and an offer
 	kindAnnouncement                   // holder to recipient or ferry: summaries
 	kindReply                          // recipient or drone to a holder: summaries with a verdict
@@ -141,15 +141,18 @@ type report struct {
 	partner   mesh.NodeID
 	delivered wire.Bitmap
 	interval  time.Duration
+	// feedbackTimeout is the reporting drone's; see feedbackDelay.
+	feedbackTimeout time.Duration
 }
 
 func (p *port) sendReport(destination mesh.NodeID, isUrgent bool, r report) {
-	p.sendDatagram(destination, isUrgent, appendID(p.beginDatagram(kindProgress), r.id).Node(r.partner).Bytes(r.delivered).Duration(r.interval))
+	datagram := appendID(p.beginDatagram(kindProgress), r.id).Node(r.partner).Bytes(r.delivered).Duration(r.interval)
+	p.sendDatagram(destination, isUrgent, appendFeedbackTimeout(datagram, r.feedbackTimeout))
 }
 
 // readReport returns the zero report, whose ID no message has, if the datagram is malformed.
 func readReport(reader *wire.Reader) report {
-	r := report{readID(reader), reader.Node(), reader.Bytes(), reader.Duration()}
+	r := report{readID(reader), reader.Node(), reader.Bytes(), reader.Duration(), readFeedbackTimeout(reader)}
 	if reader.Err() != nil {
 		return report{}
 	}

@@ -35,8 +35,6 @@ type dispatcher struct {
 	onProbeSkipped func()             // is called when the budget denies a probe
 	onProbe        func(first *task)  // is called with each probe of a silent destination
 	onRevoked      func(*destination) // is called in place of serving a revoked destination
-	// One estimate covers all destinations, because most see too few messages for their own.
-	roundTrip, roundTripDeviation time.Duration
 }
 
 // destination exists while it has tasks.
@@ -64,6 +62,7 @@ func (d *dispatcher) addTask(t *task, carried payload, dueAt time.Duration) {
 	}
 	index := target.findIndex(t.id)
 	t.payload, t.destination, target.tasks = carried, target, slices.Insert(target.tasks, index, t)
+	t.addedAt = d.Clock.Now()
 	t.setDueTime(dueAt)
 	target.outdateCarriers()
 	isInStream := func(index int) bool {
@@ -97,10 +96,6 @@ func (d *dispatcher) findTask(recipient mesh.NodeID, id ID) *task {
 		}
 	}
 	return nil
-}
-
-func (d *dispatcher) getTimeout() time.Duration {
-	return max(d.getPath().timeout, d.roundTrip+4*d.roundTripDeviation)
 }
 
 // serveTasks pushes or announces the tasks that are due. Retries need a token, or a new or urgent task to go with.
@@ -140,6 +135,7 @@ func (t *destination) serveTasks() {
 // a mayday or one that is first in its stream is served.
 func (t *destination) serveStream(stream, due []*task) []*task {
 	now, isSilent := t.Clock.Now(), t.isSilent()
+	stream[0].extendTimeout()
 	isRetry := stream[0].attemptCount > 0 && stream[0].dueAt <= now
 	for rank, current := range stream[:min(len(stream), announcedPerStream)] {
 		switch {
@@ -158,6 +154,7 @@ func (d *dispatcher) announceTasks(receiver mesh.NodeID, tasks []*task) {
 	summaries := make([]summary, len(tasks))
 	for index, current := range tasks {
 		summaries[index] = current.getSummary()
+		summaries[index].offer = d.addFeedbackTimeout(summaries[index].offer)
 	}
 	d.Counters["message_announcements"]++
 	d.sendSummaries(receiver, kindAnnouncement, summaries)
@@ -168,6 +165,7 @@ func (d *dispatcher) announceTasks(receiver mesh.NodeID, tasks []*task) {
 func (d *dispatcher) handleReply(origin mesh.NodeID, summaries []summary) []summary {
 	summaries = slices.DeleteFunc(summaries, func(s summary) bool { return s.recipient != origin && !origin.IsDrone() })
 	d.recordAnswer(origin)
+	answersAnnouncement := slices.ContainsFunc(summaries, func(s summary) bool { return s.verdict == verdictNoted })
 	for _, s := range summaries {
 		answered := d.findTask(origin, s.id)
 		if s.verdict == verdictRequested && answered != nil {
@@ -176,8 +174,8 @@ func (d *dispatcher) handleReply(origin mesh.NodeID, summaries []summary) []summ
 		if s.verdict != verdictDelivered {
 			continue
 		}
-		if answered != nil && answered.pushedAt != 0 {
-			d.recordRoundTrip(d.Clock.Now() - answered.pushedAt)
+		if answered != nil && answered.pushedAt != 0 && !answersAnnouncement {
+			d.recordFeedback(d.Clock.Now()-answered.pushedAt, answered.isUrgent)
 		}
 		d.applyReceipt(s.getStream(), s.getSpan())
 	}
@@ -193,7 +191,7 @@ func (t *task) serveRequest(isUrgent bool) {
 			}
 		}
 	}
-	t.attemptCount = 1
+	t.attemptCount, t.pushedAt = 1, 0
 	t.transmitMessage(isUrgent)
 }
 
@@ -206,16 +204,6 @@ func (d *dispatcher) applyReceipt(stream streamID, delivered span) {
 		}
 		d.RecordSuccess(false)
 		target.tasks[index].payload.finish(true)
-	}
-}
-
-// recordRoundTrip takes samples from a first attempt, which lets the timeout grow when the round trip exceeds it.
-func (d *dispatcher) recordRoundTrip(sample time.Duration) {
-	const gainDivisor = 32
-	if sample < maxPathTimeout {
-		difference := sample - d.roundTrip
-		d.roundTrip += difference / gainDivisor
-		d.roundTripDeviation += (difference.Abs() - d.roundTripDeviation) / gainDivisor
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// partnerDelay plus two timeouts is how long the second custodian waits for the first one's receipt.
+	// partnerDelay plus partnerTimeoutCount timeouts is how long the second custodian waits for the first one's receipt.
 	partnerDelay = 700 * time.Millisecond
 	// progressInterval limits the reports about a partly delivered message.
 	progressInterval = 250 * time.Millisecond
@@ -82,7 +82,7 @@ func (h *heldMessage) countDeliveries(delta int) {
 // getDelay returns how long this drone leaves the delivery to its partner.
 func (h *heldMessage) getDelay() (delay time.Duration) {
 	if !h.copy.IsPrimary() {
-		delay = partnerDelay + 2*h.custodian.dispatcher.getTimeout()
+		delay = partnerDelay + partnerTimeoutCount*h.custodian.getTimeout()
 	}
 	return delay
 }
@@ -176,7 +176,7 @@ func (h *heldMessage) dropMessage() {
 
 func (h *heldMessage) sendReport(destination, partner mesh.NodeID) {
 	c := h.custodian
-	c.sendReport(destination, h.urgent && destination.IsHandheld(), report{h.id, partner, h.delivered, c.throttle.getInterval(c.Clock.Now())})
+	c.sendReport(destination, h.urgent && destination.IsHandheld(), report{h.id, partner, h.delivered, c.throttle.getInterval(c.Clock.Now()), c.getFeedbackTimeout(false)})
 }
 
 // reportProgress tells the sender what is stored and delivered, and releases a copy that no recipient waits for.

@@ -122,7 +122,7 @@ func (c *itineraryPoll) startIfDue() time.Duration {
 		c.Counters["message_itinerary_polls"]++
 		c.nextAt, c.answers = now+interval, map[mesh.NodeID]itinerary{}
 		c.network.FloodDrones(mesh.ProtocolMessage, mesh.ClassMessage, c.beginDatagram(kindItineraryQuery))
-		c.timers.ScheduleAfter(&c.resultTimer, interval/4+2*c.getPath().timeout)
+		c.timers.ScheduleAfter(&c.resultTimer, interval/4+2*c.getTimeout())
 	}
 	return c.nextAt - now
 }

@@ -44,7 +44,8 @@ func (s *sender) addLink(m *outgoing, index int) {
 func (s *sender) resumeBackups(m *outgoing) {
 	for _, l := range m.links {
 		if l.dueAt == mesh.Never {
-			l.setDueTime(s.Clock.Now() + maxPathTimeout + 3*s.getPath().timeout)
+			l.addedAt = s.Clock.Now()
+			l.setDueTime(l.addedAt + maxPathTimeout + senderTimeoutCount*s.getPath().timeout)
 		}
 	}
 }

@@ -10,7 +10,7 @@ import (
 // maxOfferAge is the age of a message that its holder has read from its disk.
 const maxOfferAge = 365 * 24 * time.Hour
 
-// offer is what a holder knows of a message's past. It matters only after a handheld has lost its disk, and then selects a Flag.
+// offer is what a holder knows of a message's past, and of the swarm's delays. The past matters only after a handheld has lost its disk, and then selects a Flag.
 // It never makes a recipient drop a message.
 type offer struct {
 	// age is a lower bound, by the monotonic time of the holder and of the sender.
@@ -19,6 +19,19 @@ type offer struct {
 	isAgeExact bool
 	// isStale means that another holder may have delivered the message without this one's knowledge.
 	isStale bool
+	// feedbackTimeout is the holder's; see feedbackDelay.
+	feedbackTimeout time.Duration
+}
+
+// feedbackTimeoutUnit fits a timeout of up to maxFeedbackTimeout into one byte.
+const feedbackTimeoutUnit = 40 * time.Millisecond
+
+func appendFeedbackTimeout(buffer wire.Buffer, timeout time.Duration) wire.Buffer {
+	return buffer.Byte(byte(timeout / feedbackTimeoutUnit))
+}
+
+func readFeedbackTimeout(reader *wire.Reader) time.Duration {
+	return time.Duration(reader.Byte()) * feedbackTimeoutUnit
 }
 
 // The flags of an encoded offer. Its age in milliseconds is in the bits above them.
@@ -40,16 +53,21 @@ func (p *port) getRecoveredProvenance() provenance {
 }
 
 func (p provenance) buildOffer(clock mesh.Clock, isStale bool) offer {
-	return offer{clock.Now() - p.createdBy, p.isAgeExact, isStale}
+	return offer{age: clock.Now() - p.createdBy, isAgeExact: p.isAgeExact, isStale: isStale}
+}
+
+func (p *port) addFeedbackTimeout(offered offer) offer {
+	offered.feedbackTimeout = p.getFeedbackTimeout(false)
+	return offered
 }
 
 func (o offer) appendTo(buffer wire.Buffer) wire.Buffer {
 	flags := encodeFlag(o.isAgeExact, offerHasExactAge) | encodeFlag(o.isStale, offerIsStale)
-	return buffer.Uint(uint64(max(o.age, 0).Milliseconds())*offerAgeUnit | uint64(flags))
+	return appendFeedbackTimeout(buffer.Uint(uint64(max(o.age, 0).Milliseconds())*offerAgeUnit|uint64(flags)), o.feedbackTimeout)
 }
 
 func readOffer(reader *wire.Reader) offer {
 	value := reader.Uint()
 	ageMs := min(value/offerAgeUnit, uint64(maxOfferAge.Milliseconds()))
-	return offer{time.Duration(ageMs) * time.Millisecond, value&offerHasExactAge != 0, value&offerIsStale != 0}
+	return offer{time.Duration(ageMs) * time.Millisecond, value&offerHasExactAge != 0, value&offerIsStale != 0, readFeedbackTimeout(reader)}
 }

@@ -36,6 +36,7 @@ type port struct {
 	keyring         *identity.Keyring
 	buffer          wire.Buffer
 	path            pathEstimate
+	feedback        feedbackDelay
 	revocationCount int
 	log             *allhands.Endpoint // nil on a drone
 }

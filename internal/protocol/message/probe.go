@@ -33,7 +33,14 @@ type reachability struct {
 }
 
 // getSilenceLimit returns how long a destination may leave a transmission unanswered before it is silent.
-func (t *destination) getSilenceLimit() time.Duration { return max(partnerDelay, 2*t.getTimeout()) }
+// A slow mesh does not explain the silence of one that a drone's router reports as absent.
+func (t *destination) getSilenceLimit() time.Duration {
+	limit := max(partnerDelay, 2*t.getPath().timeout)
+	if measured := 2 * t.getFeedbackTimeout(false); measured > limit && (t.Self.ID.IsHandheld() || t.isReachable(t.id)) {
+		return measured
+	}
+	return limit
+}
 
 func (t *destination) isSilent() bool {
 	return t.isAwaited && t.Clock.Now()-t.awaitedSince >= t.getSilenceLimit()

@@ -45,6 +45,7 @@ func (r *receiver) handleEnvelope(origin replyTarget, data []byte) error {
 	if reader.Err() != nil {
 		return wire.ErrMalformed
 	}
+	r.adoptFeedbackTimeout(origin.id, offered.feedbackTimeout)
 	return r.takeEnvelope(origin, e, offered, false)
 }
 
@@ -211,6 +212,9 @@ func (r *receiver) retryBuffered() {
 // handleAnnouncement records the messages that holder has, and always answers.
 func (r *receiver) handleAnnouncement(holder mesh.NodeID, summaries []summary) {
 	summaries = slices.DeleteFunc(summaries, func(s summary) bool { return s.recipient != r.Self.ID || !holder.IsDrone() && holder != s.id.Sender.ID })
+	if len(summaries) > 0 {
+		r.adoptFeedbackTimeout(holder, summaries[0].offer.feedbackTimeout)
+	}
 	for index, described := range summaries {
 		if r.inbox.contains(described.id) {
 			r.sendReceipt(replyTarget{id: holder}, described)

@@ -57,7 +57,7 @@ func (r *receiver) expireRequests() {
 	w := &r.requests
 	for _, requested := range w.requested.All() {
 		timeout := 2*w.getTargetLatency(requested.request) + r.getPath().GetAirtime(w.usedBytes)
-		timeout = max(timeout, w.timeouts.getMinTimeout(requested.request, r.Clock.Now()))
+		timeout = max(timeout, w.timeouts.getMinTimeout(requested.request, r.Clock.Now()), r.getFeedbackTimeout(requested.isUrgent))
 		if remaining := requested.request.startedAt + timeout - r.Clock.Now(); remaining > 0 {
 			r.timers.ScheduleWithin(&w.expiryTimer, min(remaining, minPathTimeout))
 			continue

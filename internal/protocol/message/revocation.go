@@ -48,7 +48,7 @@ func (s *sender) settleRevoked(t *destination) {
 		t.abandonTasks()
 	default:
 		s.queryMarks(t)
-		t.queryCount, t.nextQueryAt = t.queryCount+1, now+revocationQueryInterval+s.getPath().timeout
+		t.queryCount, t.nextQueryAt = t.queryCount+1, now+revocationQueryInterval+s.getTimeout()
 		s.timers.ScheduleWithin(&t.timer, t.nextQueryAt-now)
 	}
 }

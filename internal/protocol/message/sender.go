@@ -126,6 +126,7 @@ func (s *sender) handleProgress(drone mesh.NodeID, progress report) {
 	if m == nil || !drone.IsDrone() {
 		return
 	}
+	s.adoptFeedbackTimeout(drone, progress.feedbackTimeout)
 	s.uplink.pacer.setInterval(s.Clock.Now(), progress.interval)
 	if progress.partner.IsDrone() && progress.partner != drone && m.state == Queued && m.submissionState != submissionHeld {
 		s.handleAcknowledgement(m, drone, progress.partner)

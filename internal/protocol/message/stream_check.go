@@ -174,7 +174,7 @@ func (r *receiver) sendChecks() {
 			break
 		}
 		for _, query := range part {
-			r.checks.pending.Get(query.id.Sender).answeredAt = now + 2*r.getPath().timeout
+			r.checks.pending.Get(query.id.Sender).answeredAt = now + max(2*r.getPath().timeout, r.getFeedbackTimeout(false))
 		}
 	}
 	r.checks.queryAt = now + checkInterval

@@ -10,6 +10,10 @@ import (
 // summaryBytes approximates what a message costs besides its content.
 const summaryBytes = 100
 
+// The backups start after the responsible drone's retry has had time too: the partner after partnerTimeoutCount
+// timeouts, and the sender after senderTimeoutCount.
+const partnerTimeoutCount, senderTimeoutCount = 2, 3
+
 // payload is what the holder of a task knows of its message.
 type payload interface {
 	// getEnvelope returns the sealed message, or nil if this node lacks the content.
@@ -33,8 +37,9 @@ type task struct {
 	sizeBytes    int
 	attemptCount int
 	dueAt        time.Duration // mesh.Never suspends a backup
-	pushedAt     time.Duration
-	pushedBytes  int // of a push that is within its timeout
+	pushedAt     time.Duration // of the first transmission if it was a push and no other was requested, or 0
+	addedAt      time.Duration // when it was added, or resumed after a dueAt of mesh.Never
+	pushedBytes  int           // of a push that is within its timeout
 }
 
 func (t *task) getSummary() summary {
@@ -46,6 +51,19 @@ func (t *task) setDueTime(dueAt time.Duration) {
 	t.dueAt = dueAt
 	if target := t.destination; dueAt != mesh.Never {
 		target.timers.ScheduleWithin(&target.timer, max(dueAt-target.Clock.Now(), 0))
+	}
+}
+
+// extendTimeout postpones the first retry or backup attempt of an ordinary task, if the feedback delay has risen since its time was set.
+func (t *task) extendTimeout() {
+	switch timeout := t.destination.getFeedbackTimeout(false); {
+	case t.isUrgent:
+	case t.isBackup && t.attemptCount == 0 && t.destination.Self.ID.IsDrone():
+		t.dueAt = max(t.dueAt, t.addedAt+partnerTimeoutCount*timeout)
+	case t.isBackup && t.attemptCount == 0:
+		t.dueAt = max(t.dueAt, t.addedAt+senderTimeoutCount*timeout)
+	case t.attemptCount == 1 && t.pushedAt != 0 && t.pushedBytes > 0:
+		t.dueAt = max(t.dueAt, t.pushedAt+timeout)
 	}
 }
 
@@ -138,7 +156,7 @@ func (t *task) transmitMessage(isUrgent bool) {
 	target, e := t.destination, t.payload.getEnvelope()
 	if e != nil {
 		target.Counters["message_transmissions"]++
-		target.sendDatagram(target.id, isUrgent, t.payload.getOffer().appendTo(e.appendForRecipient(target.beginDatagram(kindDeliver), target.id)))
+		target.sendDatagram(target.id, isUrgent, target.addFeedbackTimeout(t.payload.getOffer()).appendTo(e.appendForRecipient(target.beginDatagram(kindDeliver), target.id)))
 	}
 	t.recordAttempt()
 }
@@ -147,7 +165,7 @@ func (t *task) transmitMessage(isUrgent bool) {
 func (t *task) getTimeout() time.Duration {
 	timeout := t.destination.getTimeout()
 	if t.isUrgent {
-		timeout /= 2
+		timeout = t.destination.getUrgentTimeout()
 	}
 	return timeout + (typicalHopCount+1)*t.destination.getPath().GetAirtime(t.sizeBytes)
 }

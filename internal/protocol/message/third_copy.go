@@ -39,7 +39,7 @@ func (h *heldMessage) sendThirdCopyNotice() {
 		c.sendDatagram(sender, h.isMayday, appendID(c.beginDatagram(kindThirdCopy), h.id))
 		h.notice.sentCount++
 	}
-	c.timers.ScheduleAfter(&h.notice.timer, c.ComputeBackoff(maxPathTimeout, h.notice.sentCount-1, maxThirdCopyInterval))
+	c.timers.ScheduleAfter(&h.notice.timer, c.ComputeBackoff(max(maxPathTimeout, c.getTimeout()), h.notice.sentCount-1, maxThirdCopyInterval))
 }
 
 // cancelThirdCopyNotice may be called on nil.

@@ -245,6 +245,9 @@ func (s *sender) handleSubmitTimer(m *outgoing) {
 		}
 		timeout += 2*link.QueueDelay + 3*link.GetAirtime(m.getChargeBytes())
 	}
+	if !m.isUrgent {
+		timeout = max(timeout, s.getFeedbackTimeout(false))
+	}
 	if s.Clock.Now()-m.timedFrom < min(timeout<<min(m.failureCount/2, 4), max(timeout, maxRetryInterval)) {
 		s.timers.ScheduleAfter(&m.submitTimer, s.getPath().timeout/2)
 		return

@@ -1,0 +1,86 @@
+package message
+
+import (
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+)
+
+// On a contended mesh, a delivery and its receipt take seconds although each link answers in a fraction of that. A timeout
+// that follows only the node's own links would then repeat every message. So each holder measures that feedback delay. A handheld
+// sends too few messages for a measurement, and takes it from the drones' reports and offers. See journal/feedback-delay.md.
+const (
+	// maxFeedbackTimeout keeps a backup's first announcement within the recipient's blockedTimeout.
+	maxFeedbackTimeout = maxRetryInterval
+	// feedbackLifetime ends an estimate without new samples, so that a past congestion delays no retry.
+	feedbackLifetime = 10 * time.Second
+)
+
+// feedbackDelay is a node's knowledge of the time from a push to its receipt. One estimate covers all destinations, because
+// most see too few messages for their own.
+type feedbackDelay struct {
+	// ordinary and urgent are separate, because links hold only ordinary datagrams.
+	ordinary, urgent expiringEstimate
+	reported         time.Duration // by drones
+	reportedAt       time.Duration
+}
+
+type expiringEstimate struct {
+	mesh.DelayEstimate
+	sampledAt time.Duration
+}
+
+func (f *feedbackDelay) selectEstimate(isUrgent bool, now time.Duration) *expiringEstimate {
+	estimate := &f.ordinary
+	if isUrgent {
+		estimate = &f.urgent
+	}
+	if now-estimate.sampledAt > feedbackLifetime {
+		estimate.DelayEstimate = mesh.DelayEstimate{}
+	}
+	return estimate
+}
+
+// getFeedbackTimeout returns the measured bound on the feedback delay, or 0 if nothing is measured.
+func (p *port) getFeedbackTimeout(isUrgent bool) time.Duration {
+	now := p.Clock.Now()
+	timeout := p.feedback.selectEstimate(isUrgent, now).GetTimeout()
+	if !isUrgent && now-p.feedback.reportedAt <= feedbackLifetime {
+		timeout = max(timeout, p.feedback.reported)
+	}
+	return min(timeout, maxFeedbackTimeout)
+}
+
+// getTimeout returns the time within which any node of the swarm answers an ordinary datagram.
+func (p *port) getTimeout() time.Duration {
+	return max(p.getPath().timeout, p.getFeedbackTimeout(false))
+}
+
+// getUrgentTimeout is getTimeout for an urgent datagram.
+func (p *port) getUrgentTimeout() time.Duration {
+	return max(p.getPath().timeout/2, p.getFeedbackTimeout(true))
+}
+
+// recordFeedback takes the delay of a receipt for a push. A sample counts as at most twice the timeout, because a paused or
+// blocked recipient says nothing about the paths.
+func (p *port) recordFeedback(delay time.Duration, isUrgent bool) {
+	limit := 2 * p.getTimeout()
+	if isUrgent {
+		limit = 2 * p.getUrgentTimeout()
+	}
+	estimate := p.feedback.selectEstimate(isUrgent, p.Clock.Now())
+	estimate.sampledAt = p.Clock.Now()
+	estimate.AddSample(min(delay, limit))
+}
+
+// adoptFeedbackTimeout takes the timeout that origin has reported. It falls gradually, because drones with only near recipients report less.
+func (p *port) adoptFeedbackTimeout(origin mesh.NodeID, timeout time.Duration) {
+	f, now := &p.feedback, p.Clock.Now()
+	if !origin.IsDrone() || timeout == 0 {
+		return
+	}
+	if now-f.reportedAt <= feedbackLifetime {
+		timeout = max(timeout, f.reported-max(f.reported/8, (now-f.reportedAt)/2))
+	}
+	f.reported, f.reportedAt = min(timeout, maxFeedbackTimeout), now
+}
