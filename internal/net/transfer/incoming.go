@@ -20,6 +20,9 @@ type Incoming struct {
 	isStarted            bool // early chunks are applied
 	isCompletionReported bool
 	isClosed             bool
+	isShared             bool // see Manager.IsShared
+	receivedCount        int  // one more than the highest index of a received chunk
+	grant
 }
 
 // Accept directs the chunks of source's stream into blob. Chunks that arrived early are applied on
@@ -28,7 +31,7 @@ func (m *Manager) Accept(source mesh.NodeID, stream StreamID, blob *Blob) *Incom
 	if existing := m.findIncoming(source, stream); existing != nil {
 		return existing
 	}
-	incoming := &Incoming{id: stream, source: source, blob: blob, heardAt: m.environment.Clock.Now()}
+	incoming := &Incoming{id: stream, source: source, blob: blob, heardAt: m.environment.Clock.Now(), isShared: m.IsShared(source)}
 	m.incoming = append(m.incoming, incoming)
 	m.environment.WakeBy(incoming.heardAt)
 	return incoming
@@ -53,7 +56,10 @@ func (m *Manager) handleChunk(source mesh.NodeID, stream StreamID, index int, ch
 	m.countChunk(source)
 	if incoming := m.findIncoming(source, stream); incoming != nil {
 		incoming.heardAt = m.environment.Clock.Now()
-		incoming.chunkAt = incoming.heardAt
+		incoming.chunkAt, incoming.receivedCount = incoming.heardAt, max(incoming.receivedCount, index+1)
+		if incoming.isScheduled {
+			m.uploadRate.bytes += float64(len(chunk))
+		}
 		incoming.blob.putChunk(index, chunk)
 		m.recoverChunks(incoming)
 	} else if len(chunk) <= chunkBytes {
@@ -89,21 +95,24 @@ func (m *Manager) handleProbe(source mesh.NodeID, stream StreamID, round int) {
 	incoming.heardAt = m.environment.Clock.Now()
 	// While chunks still arrive, the missing ones are probably queued at a relay.
 	if incoming.blob.IsComplete() || round != 0 && incoming.heardAt-incoming.chunkAt >= statusInterval/2 {
-		m.sendStatus(incoming, round)
+		m.sendStatus(incoming, round, mesh.ClassUrgent)
 	}
 }
 
 func (m *Manager) reportProgress(i *Incoming, now time.Duration) {
 	if !i.isStarted {
 		i.isStarted, i.statusAt = true, now
+		if i.isShared {
+			i.statusAt += SharedStatusInterval
+		}
 		m.applyEarlyChunks(i)
 	}
 	if i.isCompletionReported {
 		return
 	}
 	if i.blob.IsComplete() || now >= i.statusAt {
-		i.statusAt, i.isCompletionReported = now+m.getStatusInterval(i.source), i.blob.IsComplete()
-		m.sendStatus(i, 0)
+		i.statusAt, i.isCompletionReported = now+m.getStatusInterval(i.source, i.isShared), i.blob.IsComplete()
+		m.sendStatus(i, 0, getSignalClass(i.isShared))
 	}
 	m.environment.WakeBy(i.statusAt)
 }
@@ -118,10 +127,10 @@ func (m *Manager) applyEarlyChunks(i *Incoming) {
 	})
 }
 
-func (m *Manager) sendStatus(i *Incoming, round int) {
-	message := m.beginMessage(typeStatus, i.id).Size(round).Bool(i.blob.IsComplete())
+func (m *Manager) sendStatus(i *Incoming, round int, class mesh.Class) {
+	message := m.beginMessage(typeStatus, i.id).Size(round).Bool(i.blob.IsComplete()).Size(i.getGrantedCount())
 	if round != 0 {
 		message = append(message, i.blob.present...)
 	}
-	m.sendMessage(i.source, mesh.ClassUrgent, message)
+	m.sendMessage(i.source, class, message)
 }

@@ -17,7 +17,7 @@ import (
 const (
 	typeChunk  byte = iota + 1
 	typeProbe       // the sender is alive; optionally asks which chunks are missing
-	typeStatus      // the receiver is alive; says which chunks it has
+	typeStatus      // the receiver is alive; says which chunks it has, and how many may be sent
 	typeParity      // a row of parity over the last chunks
 )
 
@@ -48,6 +48,9 @@ type Manager struct {
 	incoming    []*Incoming
 	early       []earlyChunk
 	scratch     wire.Buffer
+	scheduled   []*Incoming // scratch space of grantUploads
+	uploadRate  rateMeter
+	wasShared   bool // see IsShared
 	// DisableParity is link.Tuning.DisableParity.
 	DisableParity bool
 	// DroneBytes and HandheldBytes count the chunks exchanged with drones and with handhelds.
@@ -77,6 +80,7 @@ func (m *Manager) Tick() {
 			overtakenBefore = outgoing.startedAt
 		}
 	}
+	m.grantUploads(now)
 	for _, incoming := range m.incoming {
 		m.reportProgress(incoming, now)
 	}
@@ -112,7 +116,10 @@ func (m *Manager) GetPendingBytes(match func(mesh.NodeID) bool) int {
 
 // getStatusInterval returns statusInterval, or longer where the link to peer is so narrow or busy that statuses
 // would take more than a few percent of it.
-func (m *Manager) getStatusInterval(peer mesh.NodeID) time.Duration {
+func (m *Manager) getStatusInterval(peer mesh.NodeID, isShared bool) time.Duration {
+	if isShared {
+		return SharedStatusInterval
+	}
 	if link, isLinked := m.network.GetLink(peer); isLinked && (link.GrantedBytesPerSecond < link.BytesPerSecond/2 || link.GetAirtime(8*chunkBytes) > statusInterval) {
 		return 2 * statusInterval
 	}

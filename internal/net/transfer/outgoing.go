@@ -32,17 +32,16 @@ const defaultBacklogBytes, defaultRepairDelay = 32 << 10, 100 * time.Millisecond
 type Outgoing struct {
 	ID StreamID
 	// Class is that of the chunks. Send sets mesh.ClassBulk.
-	Class mesh.Class
-	// IdleShare is the part of the link's rate that the stream leaves unused, so that others can gain a shared channel.
-	IdleShare   float64
-	pacedUntil  time.Duration
-	destination mesh.NodeID
-	blob        *Blob
-	dueAt       time.Duration
-	startedAt   time.Duration
-	predecessor *Outgoing // sends all its chunks first
-	cursor      int       // next index in blob.arrivals
-	repairs     []int32   // chunks to send again
+	Class        mesh.Class
+	isShared     bool // see Manager.IsShared
+	grantedCount int  // the limit of cursor; see AwaitGrant
+	destination  mesh.NodeID
+	blob         *Blob
+	dueAt        time.Duration
+	startedAt    time.Duration
+	predecessor  *Outgoing // sends all its chunks first
+	cursor       int       // next index in blob.arrivals
+	repairs      []int32   // chunks to send again
 	// round numbers the passes over the missing chunks. Only the answer to the current round's probe
 	// starts another pass, so delayed answers cannot multiply retransmissions.
 	round       int
@@ -62,6 +61,7 @@ func (m *Manager) Send(destination mesh.NodeID, blob *Blob, dueAt time.Duration)
 	outgoing := &Outgoing{
 		ID: StreamID(m.environment.Random.Uint32()), Class: mesh.ClassBulk, destination: destination, blob: blob,
 		dueAt: dueAt, startedAt: now, round: 1, sentAt: now, queuedAt: now, heardAt: now,
+		isShared: m.IsShared(destination), grantedCount: blob.getChunkCount(),
 	}
 	index := slices.IndexFunc(m.outgoing, func(other *Outgoing) bool { return other.dueAt > dueAt })
 	if index < 0 {
@@ -75,12 +75,9 @@ func (m *Manager) Send(destination mesh.NodeID, blob *Blob, dueAt time.Duration)
 // SendAgain streams the blob of first to a second destination under the same ID, once first is sent.
 func (m *Manager) SendAgain(first *Outgoing, destination mesh.NodeID) *Outgoing {
 	second := m.Send(destination, first.blob, first.dueAt)
-	second.ID, second.IdleShare, second.predecessor = first.ID, first.IdleShare, first
+	second.ID, second.predecessor = first.ID, first
 	return second
 }
-
-// RemovePredecessor lets a stream of SendAgain run beside the first.
-func (o *Outgoing) RemovePredecessor() { o.predecessor = nil }
 
 // Close abandons the stream. It may be called on nil and more than once.
 func (o *Outgoing) Close() {
@@ -113,14 +110,14 @@ func (o *Outgoing) hasSendableChunk() bool {
 	if first := o.predecessor; first != nil && !first.isClosed && first.cursor < first.blob.getChunkCount() {
 		return false
 	}
-	return len(o.repairs) > 0 || o.cursor < len(o.blob.arrivals)
+	return len(o.repairs) > 0 || o.cursor < min(len(o.blob.arrivals), o.grantedCount)
 }
 
 // needsWholeRadio reports whether the older streams with later due times should pause for o. A radio grants
 // its links in the order in which their flows began, which matters if it is hardly faster than one link.
 func (m *Manager) needsWholeRadio(o *Outgoing, now time.Duration) bool {
 	link, isLinked := m.network.GetLink(o.destination)
-	if !isLinked || !o.hasSendableChunk() || link.RadioBytesPerSecond > 1.5*link.BytesPerSecond {
+	if !isLinked || o.isShared || !o.hasSendableChunk() || link.RadioBytesPerSecond > 1.5*link.BytesPerSecond {
 		return false
 	}
 	// A stream that stays slow once the others have paused is limited by its receiver.
@@ -128,13 +125,15 @@ func (m *Manager) needsWholeRadio(o *Outgoing, now time.Duration) bool {
 }
 
 func (m *Manager) pumpChunks(o *Outgoing, now time.Duration, isYielding bool) {
-	if !isYielding && o.hasSendableChunk() {
+	if !isYielding && o.hasSendableChunk() && m.isBurstDue(o, now) {
 		m.queueChunks(o, now)
 	}
-	if now-o.sentAt >= statusInterval && now-o.sentAt >= m.getStatusInterval(o.destination) {
+	if now-o.sentAt >= statusInterval && now-o.sentAt >= m.getStatusInterval(o.destination, o.isShared) {
 		m.sendProbe(o, now)
 	}
-	m.environment.WakeBy(max(o.sentAt+statusInterval, now+statusInterval/4))
+	if !o.isShared { // its probes can wait for an idle tick
+		m.environment.WakeBy(max(o.sentAt+statusInterval, now+statusInterval/4))
+	}
 }
 
 func (m *Manager) queueChunks(o *Outgoing, now time.Duration) {
@@ -143,18 +142,18 @@ func (m *Manager) queueChunks(o *Outgoing, now time.Duration) {
 	if isLinked {
 		limit = max(int(link.GrantedBytesPerSecond*(backlogTime+link.RoundTrip+4*m.environment.GetLag()).Seconds()), minBacklogBytes)
 	}
+	if o.isShared {
+		limit = max(limit, minSharedBacklogBytes)
+	}
 	o.queuedAt = now
 	for budget := limit - m.network.GetBacklog(o.destination, o.Class); budget > 0 && o.hasSendableChunk(); budget -= chunkBytes {
 		switch {
-		case o.pacedUntil > now:
-			m.environment.WakeBy(o.pacedUntil)
-			return
 		case len(o.repairs) > 0 && m.sendChunk(o, o.repairs[0]):
 			o.repairs = o.repairs[1:]
 		case len(o.repairs) == 0 && m.sendChunk(o, o.blob.arrivals[o.cursor]):
 			// On a saturated link, parity would only take airtime from other streams.
 			o.cursor++
-			if o.cursor == o.blob.getChunkCount() && isLinked && !link.IsBusy && !m.DisableParity {
+			if o.cursor == o.blob.getChunkCount() && isLinked && !link.IsBusy && !o.isShared && !m.DisableParity {
 				m.sendParity(o, encodeParity(o.blob, &link))
 			}
 		default:
@@ -162,9 +161,6 @@ func (m *Manager) queueChunks(o *Outgoing, now time.Duration) {
 			return
 		}
 		o.sentAt, o.chunkAt = now, now
-		if o.IdleShare > 0 && isLinked {
-			o.pacedUntil = max(o.pacedUntil, now-backlogTime/2) + time.Duration(float64(link.GetAirtime(chunkBytes))/(1-o.IdleShare))
-		}
 		m.countChunk(o.destination)
 	}
 	if o.chunkAt == now && o.hasSendableChunk() {
@@ -187,7 +183,7 @@ func (m *Manager) sendProbe(o *Outgoing, now time.Duration) {
 		repairDelay, probeGap = min(link.Timeout, defaultRepairDelay+2*link.RoundTrip), min(link.GetAirtime(probeGapBytes), maxProbeGap)
 	}
 	hasBacklog := m.network.GetBacklog(o.destination, o.Class) > 0
-	isQueued := hasBacklog && now-o.chunkAt < time.Second
+	isQueued := hasBacklog && now-o.chunkAt < time.Second || o.isShared && m.network.HasUnacknowledged(o.destination, o.Class, o.chunkAt)
 	if isQueued || o.getUnsentBytes() > 0 {
 		o.queuedAt = now
 	}
@@ -199,7 +195,7 @@ func (m *Manager) sendProbe(o *Outgoing, now time.Duration) {
 	if now-o.queuedAt >= repairDelay {
 		round = o.round
 	}
-	m.sendMessage(o.destination, mesh.ClassUrgent, m.beginMessage(typeProbe, o.ID).Size(round))
+	m.sendMessage(o.destination, getSignalClass(o.isShared && round == 0), m.beginMessage(typeProbe, o.ID).Size(round))
 }
 
 func (m *Manager) sendChunk(o *Outgoing, index int32) bool {
@@ -219,6 +215,7 @@ func (m *Manager) handleStatus(source mesh.NodeID, stream StreamID, round int, r
 		m.environment.RecordSuccess(o.round > 1)
 		return
 	}
+	o.grantedCount = max(o.grantedCount, reader.Size())
 	present := wire.Bitmap(reader.Rest())
 	if round != o.round || len(present) != len(o.blob.present) || !m.environment.TryRetry(mesh.ClassUrgent) {
 		return

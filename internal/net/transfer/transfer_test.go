@@ -29,7 +29,8 @@ type testNetwork struct {
 	arrivals timer.Queue
 	counters mesh.Counters
 	nodes    []*testNode
-	link     mesh.Link // what GetLink reports
+	link     mesh.Link    // what GetLink reports
+	channel  mesh.Channel // what GetChannel reports
 	// filter sees each datagram that is sent, and returns false to drop it.
 	filter func(payload []byte) bool
 }
@@ -64,6 +65,12 @@ func (w *testNetwork) getNode(id mesh.NodeID) *testNode {
 
 func (n *testNode) Handle(_ mesh.Protocol, handler mesh.Handler) { n.handler = handler }
 func (n *testNode) GetLink(mesh.NodeID) (mesh.Link, bool)        { return n.world.link, true }
+
+func (n *testNode) GetChannel(mesh.NodeID) mesh.Channel { return n.world.channel }
+
+func (n *testNode) HasUnacknowledged(destination mesh.NodeID, class mesh.Class, _ time.Duration) bool {
+	return n.GetBacklog(destination, class) > 0
+}
 
 func (n *testNode) GetBacklog(destination mesh.NodeID, _ mesh.Class) int {
 	return int(max(0, n.backlogEnds[destination]-n.world.now).Seconds() * n.world.link.GrantedBytesPerSecond)

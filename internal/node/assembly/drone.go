@@ -60,7 +60,7 @@ func NewDrone(config Config, runner job.Runner) (*Drone, error) {
 	}
 	n.worker = job.NewWorker(job.WorkerConfig{
 		Environment: environment, Network: n.Router, Transfers: n.Transfers, Custody: n.custody, Store: config.Store,
-		Runner: runner, Merge: merge, Tuning: config.Tuning.Job, IsRevoked: config.Keyring.IsRevoked,
+		Runner: runner, Merge: merge, Tuning: config.Tuning.Job, IsRevoked: config.Keyring.IsRevoked, Navigator: config.Navigator,
 	})
 	n.AllHands = allhands.NewLog(allhands.Config{
 		Environment: environment, Network: n.Router, Keyring: config.Keyring, Store: config.Store, CapacityBytes: config.Tuning.Message.AllHandsLogBytes,

@@ -24,7 +24,7 @@ func TestOnlySustainedLagUnderLoadRefusesAJob(t *testing.T) {
 		s.recordLag(lag, tickCount)
 		standard := specification{sizeBytes: standardInputBytes, remaining: 3 * time.Second}
 		drone := candidate{accessLink: accessLink{bytesPerSecond: 2e6}, load: advertised}
-		return standard.getPlacementExcess(s.requester.predictDelays(&standard, &drone, false, 1)) > 0
+		return standard.getPlacementExcess(s.requester.predictDelays(&standard, &drone, 1)) > 0
 	}
 	require.True(t, isRefused(100*time.Millisecond, 20, load{uploadPressure: 1}))
 	require.True(t, isRefused(100*time.Millisecond, 20, load{utilization: 0.9}), "small inputs leave the radios idle")

@@ -44,13 +44,11 @@ func (b *bidder) planJob(id ID, s *specification, accessLinks []accessLink) *pla
 		return p
 	}
 	b.access.bytesPerSecond, p.best.refusal = access.RadioBytesPerSecond, ReasonNoStandby
-	if b.access.survey.ID != 0 {
-		b.access.bytesPerSecond = min(access.RadioBytesPerSecond, access.BytesPerSecond) // a channel carries one link at a time
-	}
+	p.isShared = b.transfers.IsShared(requester)
 	p.own, p.estimate, p.half, p.roundTrip = b.measureLoad(now), b.estimateWork(s, Part{}), b.estimateHalf(s), access.RoundTrip
 	p.extraWait = b.measureOverdueTime(id, now)
 	hasCompetitor := slices.ContainsFunc(b.queue, func(t *task) bool { return t.id.Requester.ID != requester && !t.copy.IsComplete() })
-	if hasCompetitor && b.access.survey.ID == 0 {
+	if hasCompetitor && !p.isShared {
 		p.planProbe(now, requester)
 	}
 	switch {

@@ -100,5 +100,5 @@ func (r *Requester) sendGrant(job *openJob, drone mesh.NodeID, hasLease bool, ec
 		return
 	}
 	message := job.token.appendTo(r.beginMessage(typeGrant, job.ID)).Bool(hasLease).Duration(echo).Bool(job.isHolderLost())
-	r.sendControlMessage(drone, appendPair(message, job.Drones))
+	r.sendControlMessage(drone, appendPair(message, job.Drones), true)
 }

@@ -87,7 +87,7 @@ func (r *Requester) forecastResult(job *openJob, now time.Duration) (finish time
 		unsentBytes, totalBytes = unsentBytes+r.transfers.GetUnacknowledgedBytes(job.secondUpload), 2*totalBytes
 	}
 	// The rate so far corrects a link's estimate, unless a queue of other uploads explains it. On a shared channel, that queue stays.
-	if ingress := r.getLoad(job.ingress); ingress.access.channel != 0 || ingress.uploadPressure <= 1 && r.open.Len() == 1 {
+	if ingress := r.getLoad(job.ingress); r.transfers.IsShared(job.ingress) || ingress.uploadPressure <= 1 && r.open.Len() == 1 {
 		finish = max(finish, scaleDuration(now-job.startedAt, float64(unsentBytes)/float64(totalBytes-unsentBytes+len(job.input)/20+1)))
 	}
 	for _, drone := range []mesh.NodeID{job.Placement.Holder, job.Placement.Standby} {

@@ -115,7 +115,7 @@ func (d *taskTable) requestKindLists(now time.Duration) {
 	d.kindsQueryAt = now + kindsQueryInterval
 	for _, link := range d.network.GetDroneLinks() {
 		if advertised, isValid := decodeLoad(link.Status); isValid && !d.kindLists.Has(advertised.kindsDigest) {
-			d.sendControlMessage(link.Peer.ID, d.scratch[:0].Byte(typeKindsQuery))
+			d.sendControlMessage(link.Peer.ID, d.scratch[:0].Byte(typeKindsQuery), false)
 		}
 	}
 }

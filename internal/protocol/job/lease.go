@@ -44,23 +44,23 @@ type lease struct {
 	holderFinishAt     time.Duration // its prediction in the latest renewal
 }
 
-// setLease takes a lease that arrives at now and ends at until.
-func (l *lease) setLease(until, now time.Duration) {
-	l.leaseUntil, l.startUntil = until, min(until, now+maxLeaseDuration)
+// setLease gives t a lease that arrives at now and ends at until.
+func (d *taskTable) setLease(t *task, until, now time.Duration) {
+	t.leaseUntil, t.startUntil = until, min(until, now+d.getProfile(t.copy.GetPartner()).startWindow)
 }
 
 // getLeaseTimes returns the renewal period and the lease length that suit the link to t's partner. A pause
 // of either drone inflates the link's measurements for seconds, so t's deadline also bounds them: after a
 // crash, the standby must have time left.
 func (d *taskTable) getLeaseTimes(t *task) (interval, duration time.Duration) {
-	timeout := d.getUsualDelay(t.copy.GetPartner())
-	interval = max(minRenewalInterval, timeout/2)
+	timeout, profile := d.getUsualDelay(t.copy.GetPartner()), d.getProfile(t.copy.GetPartner())
+	interval = max(profile.minRenewalInterval, timeout/2)
 	if link, isLinked := d.network.GetLink(t.copy.GetPartner()); isLinked {
 		interval = max(interval, link.GetAirtime(renewalBudgetBytes))
 	}
 	limit := maxReportDelay
 	if !t.allowsLate {
-		limit = min(max(t.remaining/3, maxUnansweredInterval), limit)
+		limit = min(max(t.remaining/3, maxUnansweredInterval, profile.startWindow), limit)
 	}
 	return min(interval, limit*2/5), min(2*interval+timeout, limit)
 }
@@ -128,7 +128,7 @@ func (k *leaseKeeper) becomeStandby(t *task, now time.Duration) {
 	}
 	if t.token.drone == t.copy.GetPartner() {
 		_, duration := k.getLeaseTimes(t)
-		t.setLease(now+duration+driftGuard, now)
+		k.setLease(t, now+duration+driftGuard, now)
 	}
 }
 
@@ -137,8 +137,10 @@ func (k *leaseKeeper) becomeHolder(t *task, now time.Duration) {
 	if t.division == (division{}) && t.execution == nil {
 		k.assignRank(t, now) // as a standby it took no time from the jobs that came later
 	}
-	// The first renewal would overtake the custody offer if it left in the same tick.
-	t.role, t.lease = roleHolder, lease{partnerHeardAt: now, leaseUntil: now, renewAt: now + mesh.TickInterval/2}
+	t.role, t.lease = roleHolder, lease{partnerHeardAt: now, leaseUntil: now, renewAt: now}
+	if k.getProfile(t.copy.GetPartner()).awaitedClass == mesh.ClassControl {
+		t.renewAt += mesh.TickInterval / 2 // in the same tick, the first renewal would overtake the custody offer
+	}
 	k.setDivision(t, t.getSoleDivision())
 	if t.isStored() {
 		k.recordEvent(t, audit.Event{Kind: audit.Holding})
@@ -212,7 +214,7 @@ func (k *leaseKeeper) takeOver(t *task, now time.Duration) {
 func (k *leaseKeeper) handOver(t *task, standby mesh.NodeID, now time.Duration) {
 	k.countEvent("job_hand_overs")
 	k.adoptToken(t, t.token.getNextTerm(standby))
-	k.sendControlMessage(standby, k.renewLease(t, now).appendTo(k.scratch[:0].Byte(typeRenewal).Duration(now)))
+	k.sendControlMessage(standby, k.renewLease(t, now).appendTo(k.scratch[:0].Byte(typeRenewal).Duration(now)), true)
 }
 
 func (k *leaseKeeper) handleGrant(t *task, granted token, hasLease bool, echo time.Duration, isHolderLost bool) {
@@ -230,7 +232,7 @@ func (k *leaseKeeper) handleGrant(t *task, granted token, hasLease bool, echo ti
 	case granted.drone == k.self:
 		if hasLease && echo <= now && echo+duration > t.leaseUntil {
 			k.getTaskBudget(t).RecordSuccess(true)
-			t.setLease(echo+duration, now)
+			k.setLease(t, echo+duration, now)
 		}
 	case granted.drone == t.copy.GetPartner():
 		if hasLease {

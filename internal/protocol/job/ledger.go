@@ -188,9 +188,7 @@ func (l *ledger) publishStatus(job *openJob, written Status) {
 		job.published.Timing.Committed = l.getNow() - job.submittedAt
 		l.open.Delete(job.ID)
 		delete(l.openByKey, job.IdempotencyKey)
-		for _, drone := range job.involvedDrones {
-			l.sendMessage(drone, l.encodeReceipt(&job.record))
-		}
+		l.sendReceipts(job)
 	} else {
 		job.published.IsRecovering, job.published.IsOverdue = job.IsRecovering, previous.IsOverdue
 	}
@@ -255,6 +253,19 @@ func (l *ledger) writeOutcome(job *openJob, decided outcome, isLate bool) {
 	}
 	job.closeUploads()
 	l.writeRecord(job, nil)
+}
+
+// sendReceipts releases the copies of a job whose outcome is durable. On a shared channel, a standby that is no
+// neighbor gets none, because custody forwards that of the ingress. If that fails, the standby's next report collects one.
+func (l *ledger) sendReceipts(job *openJob) {
+	_, hasIngress := l.network.GetLink(job.ingress)
+	for _, drone := range job.involvedDrones {
+		_, isLinked := l.network.GetLink(drone)
+		isPaired := drone == job.Placement.Holder || drone == job.Placement.Standby
+		if isLinked || !hasIngress || !isPaired || !l.transfers.IsShared(drone) {
+			l.sendInClass(drone, l.getProfile(drone).deferrableClass, l.encodeReceipt(&job.record))
+		}
+	}
 }
 
 // encodeReceipt returns the message that releases the copies of a job whose outcome is durable. An

@@ -51,11 +51,7 @@ type radioLoad struct {
 	backlog     time.Duration // airtime of the transfers in progress
 	airtime     time.Duration // of standardInputBytes, or zero if the rate is unknown
 	utilization float64
-	channel     byte // see getChannelCode
 }
-
-// getChannelCode shortens the ID of a channel, and keeps zero for a radio that does not share one.
-func getChannelCode(id uint16) byte { return byte(min(id, 1) + id%251) }
 
 // predictTransfer returns when an input would have passed the radio, and the delay that its airtime
 // would cause to later jobs.
@@ -105,7 +101,7 @@ func (l *load) encode() []byte {
 	for _, share := range []float64{l.shedShare, l.utilization, l.mesh.utilization, l.access.utilization} {
 		buffer = buffer.Byte(byte(share * 100))
 	}
-	buffer = buffer.Byte(byte(min(l.uploadCount, math.MaxUint8))).Byte(byte(10 * l.uploadPressure)).Byte(l.mesh.channel).Byte(l.access.channel)
+	buffer = buffer.Byte(byte(min(l.uploadCount, math.MaxUint8))).Byte(byte(10 * l.uploadPressure))
 	return buffer.Byte(encodeDuration(scaleDuration(time.Millisecond, l.stretch))).Size((min(l.freeBytes, MaxInputBytes+1<<20) + 1<<18 - 1) >> 18).Fixed64(l.kindsDigest)
 }
 
@@ -117,7 +113,7 @@ func decodeLoad(status []byte) (l load, isValid bool) {
 	for _, share := range []*float64{&l.shedShare, &l.utilization, &l.mesh.utilization, &l.access.utilization} {
 		*share = min(1, float64(reader.Byte())/100)
 	}
-	l.uploadCount, l.uploadPressure, l.mesh.channel, l.access.channel = int(reader.Byte()), float64(reader.Byte())/10, reader.Byte(), reader.Byte()
+	l.uploadCount, l.uploadPressure = int(reader.Byte()), float64(reader.Byte())/10
 	l.stretch = max(1, float64(durationCodes[reader.Byte()])/float64(time.Millisecond))
 	l.freeBytes, l.kindsDigest = reader.Size()<<18, reader.Fixed64()
 	return l, reader.Err() == nil

@@ -11,10 +11,10 @@ import (
 
 // radioMeter averages the share of a radio's rate that chunks use.
 type radioMeter struct {
-	bytesPerSecond float64 // the latest measurement of any link of the radio, or zero
-	channelMeter
-	totalBytes  int64
-	utilization float64
+	bytesPerSecond float64      // the latest measurement of any link of the radio, or zero
+	survey         mesh.Channel // the latest
+	totalBytes     int64
+	utilization    float64
 }
 
 func (m *radioMeter) getAirtime(sizeBytes int) time.Duration {
@@ -25,12 +25,16 @@ func (m *radioMeter) getAirtime(sizeBytes int) time.Duration {
 }
 
 func (m *radioMeter) addSample(totalBytes int64, survey mesh.Channel, decay float64) {
-	busyTime := max(m.getAirtime(int(totalBytes-m.totalBytes)), m.addSurvey(survey))
+	busyTime := m.getAirtime(int(totalBytes - m.totalBytes))
+	if survey.ID == m.survey.ID {
+		busyTime = max(busyTime, min(survey.BusyTime-m.survey.BusyTime, survey.SampledAt-m.survey.SampledAt))
+	}
+	m.survey = survey
 	m.utilization, m.totalBytes = min(1, m.utilization*decay+float64(busyTime)/float64(utilizationWindow)), totalBytes
 }
 
 func (m *radioMeter) getLoad(pendingBytes int) radioLoad {
-	return radioLoad{m.getAirtime(pendingBytes), m.getAirtime(standardInputBytes), m.utilization, getChannelCode(m.survey.ID)}
+	return radioLoad{m.getAirtime(pendingBytes), m.getAirtime(standardInputBytes), m.utilization}
 }
 
 // stretchMeter tracks how much longer than their estimates executions may take, as on a processor that other
@@ -161,6 +165,12 @@ func (m *loadMeter) countUploads() (count int) {
 }
 
 func (m *loadMeter) measureLoad(now time.Duration) load {
+	slowdown := 1.0
+	if m.access.survey.ID != 0 {
+		m.access.bytesPerSecond = m.transfers.GetUploadRate() / payloadShare
+	} else {
+		slowdown = m.uploadRate.getSlowdown(m.access.bytesPerSecond * payloadShare)
+	}
 	l := load{
 		shedShare: m.offers.getShedShare(), stretch: m.stretch.getStretch(), utilization: m.utilization, freeBytes: int(m.config.Custody.GetFreeBytes()), syncDelay: m.config.Store.GetSyncDelay(), lag: m.environment.GetSustainedLag(),
 		mesh:       m.mesh.getLoad(m.config.Transfers.GetPendingBytes(mesh.NodeID.IsDrone)),
@@ -168,7 +178,7 @@ func (m *loadMeter) measureLoad(now time.Duration) load {
 		slack:      m.getSlack(now, urgentKeptShare, func(t *task) bool { return !t.hasUrgentRank() }),
 		laterSlack: m.getSlack(now, 0, func(t *task) bool { return t.dueAt-now >= backgroundSlack }),
 	}
-	l.access.backlog = scaleDuration(l.access.backlog, m.uploadRate.getSlowdown(m.access.bytesPerSecond*payloadShare))
+	l.access.backlog = scaleDuration(l.access.backlog, slowdown)
 	l.kindsDigest = m.addKindList(m.appendKindList(nil))
 	if kinds := m.config.Runner.GetKinds(); len(kinds) > 0 {
 		l.speed = m.config.Runner.Estimate(kinds[0], ReferenceWork, Part{}).Total

@@ -33,9 +33,7 @@ type placement struct {
 	isPlaced       bool          // the ingress has confirmed the latest upload
 	isStored       bool          // two drones have reported the input of the latest upload
 	roundCount     int
-	channelBackoff channelBackoff
 	refusedRounds  int
-	hiddenLoad     float64 // see estimateHiddenLoad
 	awaitedBidders []mesh.NodeID
 	best           bid         // of the current round
 	ingress        mesh.NodeID // the sender of best, and then the destination of upload
@@ -107,10 +105,8 @@ func (r *Requester) describeAttempt(job *openJob, now time.Duration) specificati
 type candidate struct {
 	accessLink
 	// penalty is the expected delay beyond that of an idle drone on a perfect link of the best rate.
-	penalty   time.Duration
-	isShared  bool    // its channel has other users
-	busyShare float64 // see channelMeter
-	load      load    // zero if the drone has advertised none
+	penalty time.Duration
+	load    load // zero if the drone has advertised none
 }
 
 // rankCandidates returns the drones that may get an offer, best first, without job.avoided if there is another.
@@ -139,9 +135,6 @@ func (r *Requester) rankCandidates(job *openJob, s *specification) (ranked []can
 		if slices.Contains(job.unableDrones, c.drone) {
 			c.penalty += MaxDeadline
 		}
-		channel := r.senseChannel(c.drone)
-		c.busyShare, c.isShared = channel.busyShare, channel.survey.ID != 0
-		c.penalty += scaleDuration(airtime, channel.busyShare)
 		ranked = append(ranked, c)
 	}
 	slices.SortStableFunc(ranked, func(a, b candidate) int { return cmp.Compare(a.penalty, b.penalty) })
@@ -158,7 +151,7 @@ func (r *Requester) repeatRound(job *openJob, now time.Duration) {
 	if job.AllowLate && !job.Urgent {
 		class = mesh.ClassMessage
 	}
-	if budget := r.getJobBudget(job); job.channelBackoff.startedAt != 0 || len(r.network.GetDroneLinks()) == 0 || budget.TryRetry(class) {
+	if budget := r.getJobBudget(job); len(r.network.GetDroneLinks()) == 0 || budget.TryRetry(class) {
 		r.beginRound(job, now)
 	} else {
 		job.phase, job.timerAt = phaseBackoff, now+budget.GetRetryDelay(class)
@@ -169,25 +162,21 @@ func (r *Requester) repeatRound(job *openJob, now time.Duration) {
 func (r *Requester) beginRound(job *openJob, now time.Duration) {
 	s := r.describeAttempt(job, now)
 	candidates := r.rankCandidates(job, &s)
-	if r.waitForChannel(job, &s, candidates, now) {
-		return
-	}
 	lagFactor := r.getLagFactor(job.Ticket)
-	isChannelBusy := job.channelBackoff.remaining > 0
 	job.roundCount++
 	job.phase, job.timerAt, job.awaitedBidders = phaseOffering, now, job.awaitedBidders[:0]
 	job.best = bid{refusal: ReasonNoCoverage, finish: time.Second}
-	job.avoided, job.channelBackoff, job.hasNewRefusal = 0, channelBackoff{}, false
+	job.avoided, job.hasNewRefusal = 0, false
 	for index := range candidates {
 		c := &candidates[index]
 		isFirst := index == 0 && job.roundCount == 1
 		// The best drone is asked at least once, and in every round for the capacity that frequent requesters leave.
 		isExempt := isFirst || index == 0 && !s.isFrequent || s.isUrgent || s.isAdmitted
-		switch excess := s.getPlacementExcess(r.predictDelays(&s, c, isChannelBusy, lagFactor)); {
+		switch excess := s.getPlacementExcess(r.predictDelays(&s, c, lagFactor)); {
 		case excess > 0, !isExempt && r.environment.Random.Float64() < c.load.shedShare:
 			r.countEvent("job_offers_shed")
 			job.best.mergeRefusal(ReasonOverloaded, excess)
-		case isFirst && r.shouldSkipBids(&s, c):
+		case isFirst && r.shouldSkipBids(&s, c), r.transfers.IsShared(c.drone): // there, no byte leaves before a grant
 			job.ingress, job.best.ready = c.drone, 0
 			r.startUpload(job, now)
 			return
@@ -206,11 +195,8 @@ func (r *Requester) beginRound(job *openJob, now time.Duration) {
 }
 
 // predictDelays returns the delays of an upload to c that the requester knows without a bid.
-func (r *Requester) predictDelays(s *specification, c *candidate, isChannelBusy bool, lagFactor float64) delays {
+func (r *Requester) predictDelays(s *specification, c *candidate, lagFactor float64) delays {
 	airtime, wait := getTransferTime(s.sizeBytes, c.bytesPerSecond), scaleDuration(getTransferTime(s.queuedBytes, c.bytesPerSecond), ownQueueShare)
-	if isChannelBusy {
-		wait = max(wait, predictBusyTime(airtime, c.load.access.utilization))
-	}
 	return delays{airtime: airtime, service: airtime, radio: wait, lag: scaleDuration(c.load.getLagDelay(r.environment.GetSustainedLag()), lagFactor)}
 }
 
@@ -220,7 +206,7 @@ func (r *Requester) shouldSkipBids(s *specification, best *candidate) bool {
 	isDistant := link.RoundTrip-2*lag > maxBidRoundTrip && best.load.shedShare == 0 && best.penalty < 2*link.RoundTrip
 	radioTime, _ := best.load.access.predictTransfer(s.sizeBytes)
 	isShort := max(link.GetAirtime(s.sizeBytes), radioTime) <= maxUnbidAirtime
-	return !r.tuning.AlwaysOffer && ((isShort && best.load.isLightlyLoaded() || isDistant) && best.penalty < RefusalTimeout || r.tuning.SkipBids || best.isShared)
+	return !r.tuning.AlwaysOffer && ((isShort && best.load.isLightlyLoaded() || isDistant) && best.penalty < RefusalTimeout || r.tuning.SkipBids)
 }
 
 func (r *Requester) handleBid(job *openJob, drone mesh.NodeID, received bid) {

@@ -20,9 +20,6 @@ const (
 	utilizationWeight = 0.15
 	// deviceAirtimeWeight turns the airtime of the handheld's second upload into the delay that it causes to later jobs.
 	deviceAirtimeWeight = 0.4
-	// sharedMeshWeight multiplies the cost of a mesh copy on a channel that handhelds use too. A drone's carrier
-	// reaches further than a handheld's, so it blocks more senders, and waits for more.
-	sharedMeshWeight = 200
 	// unverifiedBacklogWeight allows for the transfers that no beacon has reported yet; see predictDelays.
 	unverifiedBacklogWeight = 2
 	// pressureWeight lengthens a wait for a radio by each unit of load.uploadPressure, by at most a fifth. In a crowd, many
@@ -71,7 +68,7 @@ type planner struct {
 	own               load
 	estimate, half    Estimate // on this drone
 	accessLinks       []accessLink
-	accessOverlap     float64       // the share of the neighbors' access radios that use this drone's mesh channel
+	isShared          bool          // the upload uses a shared channel
 	roundTrip         time.Duration // to the requester
 	radioFactor       float64       // see ownQueueShare
 	extraWait         time.Duration // see measureOverdueTime and reservedUploadCount
@@ -96,13 +93,10 @@ func (p *planner) planPairs(access *mesh.Link) {
 	horizon := min(p.upload.finish+p.estimate.Total, maxHorizon)
 	// The requester predicts one second, from more beacons than this drone has. Average the two break rates.
 	p.upload.survival = math.Sqrt(p.network.PredictSurvival(access.Peer.ID, horizon) * math.Pow(ownLink.survival, horizon.Seconds()))
-	links := p.network.GetDroneLinks()
-	for index := range links {
-		if p.own.mesh.channel != 0 && p.getLoad(links[index].Peer.ID).access.channel == p.own.mesh.channel {
-			p.accessOverlap += 1 / float64(len(links))
-		}
+	if p.isShared {
+		p.upload.survival = 1 // the requester has no other drone, and postpones its handover
 	}
-	for _, link := range links {
+	for _, link := range p.network.GetDroneLinks() {
 		advertised, isValid := decodeLoad(link.Status)
 		advertised.freeIn, advertised.work = max(0, advertised.freeIn-statusAge), max(0, advertised.work-statusAge)
 		if isValid && !link.IsSuspect {
@@ -132,6 +126,9 @@ func (p *planner) predictUpload(drone *load, link accessLink, precedingBytes int
 
 // predictForward returns the copy that this drone would forward to n while the upload arrives.
 func (p *planner) predictForward(n *neighbor) transferPlan {
+	if p.transfers.IsShared(n.link.Peer.ID) {
+		return p.predictSharedForward(n)
+	}
 	pendingBytes := p.config.Transfers.GetPendingBytes(func(peer mesh.NodeID) bool { return peer == n.link.Peer.ID })
 	laterBytes := min(p.laterBytes, pendingBytes)
 	ownMesh, neighborMesh := p.own.mesh.subtractBacklog(p.laterBytes), n.mesh.subtractBacklog(laterBytes)
@@ -141,12 +138,6 @@ func (p *planner) predictForward(n *neighbor) transferPlan {
 		finish:  max(p.upload.finish, ownFinish, neighborFinish, getTransferTime(pendingBytes-laterBytes+p.sizeBytes, n.link.BytesPerSecond)) + n.link.RoundTrip/2,
 		airtime: max(p.upload.airtime, getTransferTime(p.sizeBytes, n.link.BytesPerSecond)),
 		backlog: max(p.upload.backlog, neighborMesh.backlog, ownMesh.backlog),
-	}
-	if p.own.mesh.channel != 0 {
-		if p.own.mesh.channel == p.own.access.channel {
-			forward.finish, forward.airtime = forward.finish+p.upload.airtime, forward.airtime+p.upload.airtime
-		}
-		neighborCost = scaleDuration(ownCost, 1+sharedMeshWeight*p.accessOverlap)
 	}
 	// A late copy delays the acceptance, and each lost chunk holds back the scan.
 	forward.cost = ownCost + neighborCost + (forward.finish-p.upload.finish)/2 + scaleDuration(forward.airtime, n.link.Loss)
@@ -163,7 +154,7 @@ func (p *planner) planWithNeighbor(n *neighbor) {
 	canHold := p.offersKind(p.kind)
 	canNeighborHold := p.checkKinds(n)
 	link, isHeard := p.findAccessLink(id)
-	if isHeard && canHold && tuning.SecondCopy != SecondCopyMesh {
+	if isHeard && canHold && (tuning.SecondCopy == SecondCopyDirect || tuning.SecondCopy == "" && !p.isShared) {
 		p.planDirectCopy(link, n)
 	}
 	if tuning.SecondCopy == SecondCopyDirect {
@@ -209,7 +200,7 @@ func (p *planner) planDirectCopy(link accessLink, n *neighbor) {
 	second.finish = max(second.finish, p.upload.finish+second.airtime)
 	second.cost += scaleDuration(second.airtime, deviceAirtimeWeight)
 	second.airtime, second.backlog = second.airtime+p.upload.airtime, max(second.backlog, p.upload.backlog)
-	if second.finish <= RefusalTimeout || p.own.mesh.channel != 0 {
+	if second.finish <= RefusalTimeout {
 		p.considerPlan(bid{holder: p.self, standby: link.drone, isDirect: true}, n, &second)
 	}
 }
@@ -247,8 +238,9 @@ func (p *planner) considerPlan(plan bid, n *neighbor, second *transferPlan) {
 	plan.finish = max(executed, plan.ready) + p.roundTrip + holder.getStall()
 	plan.cost = plan.finish + p.upload.cost + second.cost + scaleDuration(breakPenalty, 2-p.upload.survival-second.survival) +
 		scaleDuration(work, holder.utilization*utilizationWeight)
+	sharingCost := p.getProfile(n.link.Peer.ID).sharingCost
 	if plan.holder != p.self {
-		plan.cost += n.link.RoundTrip // its lease begins one hop later, and its result may need a relay
+		plan.cost += n.link.RoundTrip + sharingCost // its lease begins one hop later, and its result may need a relay
 	}
 	if p.kindLists.Get(holder.kindsDigest)[p.kind].isFailing {
 		plan.cost += breakPenalty
@@ -256,7 +248,7 @@ func (p *planner) considerPlan(plan bid, n *neighbor, second *transferPlan) {
 	if p.half.Total > 0 && hasSpareTime(p.own.utilization, n.utilization) { // a split lowers the cost, but admission does not rely on one
 		ownHalf, _ := p.predictExecution(&p.own, &p.upload, p.half)
 		otherHalf, _ := p.predictExecution(&n.load, second, p.half)
-		gain := executed - max(ownHalf, otherHalf, plan.ready) - (partCount*p.half.Total - p.estimate.Total) - minSplitGain
+		gain := executed - max(ownHalf, otherHalf, plan.ready) - (partCount*p.half.Total - p.estimate.Total) - minSplitGain - sharingCost
 		plan.cost -= max(0, gain)
 	}
 	predicted := p.predictDelays(holder, &n.load, second, executed, work)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/wire"
+	"github.com/vuhara/swarmnet/internal/net/transfer"
 )
 
 const (
@@ -18,6 +19,7 @@ const (
 type port struct {
 	environment *mesh.Environment
 	network     mesh.Network
+	transfers   *transfer.Manager
 	scratch     wire.Buffer
 	// updateAt is the earliest timer. Until then a tick visits no job.
 	updateAt time.Duration
@@ -48,27 +50,36 @@ func (p *port) beginMessage(messageType byte, id ID) wire.Buffer {
 }
 
 func (p *port) sendMessage(destination mesh.NodeID, message wire.Buffer) bool {
-	p.scratch = message
-	return p.network.Send(destination, mesh.ProtocolJob, mesh.ClassUrgent, message)
+	return p.sendInClass(destination, mesh.ClassUrgent, message)
 }
 
-// sendControlMessage sends a renewal, a lease or a grant, which count as control traffic.
-func (p *port) sendControlMessage(destination mesh.NodeID, message wire.Buffer) {
+func (p *port) sendInClass(destination mesh.NodeID, class mesh.Class, message wire.Buffer) bool {
 	p.scratch = message
-	p.network.Send(destination, mesh.ProtocolJob, mesh.ClassControl, message)
+	return p.network.Send(destination, mesh.ProtocolJob, class, message)
+}
+
+// sendControlMessage sends a renewal, a lease or a grant, which count as control traffic. isAwaited means that a job
+// cannot advance without it.
+func (p *port) sendControlMessage(destination mesh.NodeID, message wire.Buffer, isAwaited bool) {
+	class := mesh.ClassControl
+	if isAwaited {
+		class = p.getProfile(destination).awaitedClass
+	}
+	p.sendInClass(destination, class, message)
 }
 
 // getTimeout bounds the time from a request to the immediate answer of peer. A peer that is no neighbor
 // is assumed to be two average links away.
 func (p *port) getTimeout(peer mesh.NodeID) time.Duration {
+	profile := p.getProfile(peer)
 	if link, isLinked := p.network.GetLink(peer); isLinked {
-		return max(minTimeout, p.getLinkTimeout(&link))
+		return max(profile.minTimeout, p.getLinkTimeout(&link))
 	}
 	links, total := p.network.GetDroneLinks(), time.Duration(0)
 	for index := range links {
 		total += p.getLinkTimeout(&links[index])
 	}
-	return max(minTimeout, 2*total/time.Duration(max(1, len(links))))
+	return max(profile.minRelayedTimeout, 2*total/time.Duration(max(1, len(links))))
 }
 
 // getLinkTimeout limits link.Timeout, which allows for a past pause of either end for many seconds. No
@@ -82,7 +93,7 @@ func (p *port) getLinkTimeout(link *mesh.Link) time.Duration {
 // isPresent extends.
 func (p *port) getUsualDelay(peer mesh.NodeID) time.Duration {
 	if link, isLinked := p.network.GetLink(peer); isLinked {
-		return max(minTimeout, min(link.Timeout, 4*link.RoundTrip+2*p.environment.GetLag()))
+		return max(p.getProfile(peer).minTimeout/2, minTimeout, min(link.Timeout, 4*link.RoundTrip+2*p.environment.GetLag()))
 	}
 	return p.getTimeout(peer)
 }

@@ -36,13 +36,13 @@ func (k *leaseKeeper) sendRenewals(now time.Duration) {
 			k.scheduleUpdate(now + interval/4) // a later, fuller renewal takes less of the exhausted control budget
 			continue
 		}
-		message := k.scratch[:0].Byte(typeRenewal).Duration(now)
+		message, isAwaited := k.scratch[:0].Byte(typeRenewal).Duration(now), false
 		for _, t := range k.tasks.All() {
 			if t.copy.GetPartner() == partner && k.needsRenewal(t, now) && t.renewAt <= now+interval*3/4 {
-				message = k.renewLease(t, now).appendTo(message)
+				message, isAwaited = k.renewLease(t, now).appendTo(message), isAwaited || t.role == roleHolder && now >= t.startUntil
 			}
 		}
-		k.sendControlMessage(partner, message)
+		k.sendControlMessage(partner, message, isAwaited)
 	}
 }
 
@@ -99,6 +99,7 @@ func (k *leaseKeeper) readEntry(reader *wire.Reader) (*task, *leaseEntry) {
 // grants a lease if it names the origin and fences the origin otherwise.
 func (k *leaseKeeper) handleRenewal(origin mesh.NodeID, sentAt time.Duration, reader *wire.Reader) {
 	now, message := k.getNow(), wire.Buffer(nil).Byte(typeLease).Duration(sentAt)
+	isAwaited := false
 	for reader.More() {
 		t, renewal := k.readEntry(reader)
 		if t == nil {
@@ -108,12 +109,13 @@ func (k *leaseKeeper) handleRenewal(origin mesh.NodeID, sentAt time.Duration, re
 		if t.token.drone == origin && t.role != roleFinished {
 			answer.finish = k.divideWork(t, renewal, now)
 			answer.division = t.division
-			t.setLease(now+renewal.duration+driftGuard, now)
+			isAwaited = isAwaited || !t.isAnswered || now >= t.startUntil || t.division != renewal.division
+			k.setLease(t, now+renewal.duration+driftGuard, now)
 			t.partnerHeardAt, t.isAnswered, t.holderFinishAt = now, true, now+renewal.finish
 		}
 		message = answer.appendTo(message)
 	}
-	k.sendControlMessage(origin, message)
+	k.sendControlMessage(origin, message, isAwaited)
 }
 
 // handleLease takes the standby's answers to the renewal that was sent at echo.
@@ -123,7 +125,7 @@ func (k *leaseKeeper) handleLease(origin mesh.NodeID, echo time.Duration, reader
 		if t == nil || answer.token != t.token || t.role != roleHolder || origin != t.copy.GetPartner() || echo > now || echo+answer.duration <= now {
 			continue
 		}
-		t.setLease(echo+answer.duration, now)
+		k.setLease(t, echo+answer.duration, now)
 		t.partnerHeardAt, t.isAnswered, t.renewAt = now, true, max(t.renewAt, t.leaseUntil-maxUnansweredInterval*5/4)
 		switch {
 		case !t.isDivisionOpen() || answer.takesBoth && t.keepsExecution(): // the claim may have crossed the start

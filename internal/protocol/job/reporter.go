@@ -12,8 +12,6 @@ const (
 	// job that was decided without this drone.
 	idleReportDelay = 2 * time.Second
 	maxReportDelay  = 4 * time.Second
-	// maxPartnerSilence is more than a beacon interval or a lease renewal.
-	maxPartnerSilence = 150 * time.Millisecond
 	// maxSyncOverrun is how much longer than expected a sync may take before the job is placed elsewhere.
 	maxSyncOverrun = 250 * time.Millisecond
 )
@@ -86,7 +84,16 @@ func (r *reporter) predictResult(t *task, now time.Duration) time.Duration {
 
 // sendReport only announces a large result to a restarted requester; see fetchResults.
 func (r *reporter) sendReport(t *task) {
-	r.sendReportWithin(t, getUnrequestedBytes(t.queriedBy != 0))
+	r.sendReportWithin(t, getUnrequestedBytes(t.queriedBy != 0), mesh.ClassUrgent)
+}
+
+// reportStorage reports that both drones have synced t's input. That is not urgent until the job might be refused.
+func (r *reporter) reportStorage(t *task) {
+	class := mesh.ClassUrgent
+	if r.getNow()-t.createdAt < t.uploadWithin/2 {
+		class = r.getProfile(t.id.Requester.ID).deferrableClass
+	}
+	r.sendReportWithin(t, getUnrequestedBytes(t.queriedBy != 0), class)
 }
 
 // getUnrequestedBytes returns the size of the largest result or tombstone that a requester gets without a fetch.
@@ -98,7 +105,7 @@ func getUnrequestedBytes(hasRestarted bool) int {
 }
 
 // sendReportWithin sends a report that leaves out a result of more than maxResultBytes.
-func (r *reporter) sendReportWithin(t *task, maxResultBytes int) {
+func (r *reporter) sendReportWithin(t *task, maxResultBytes int, class mesh.Class) {
 	now, maxSyncDelay := r.getNow(), 2*t.expectedSyncDelay+maxSyncOverrun
 	t.scheduleReport(now, min(t.reportDelay*3/2, max(maxReportDelay, t.reportDelay)))
 	r.scheduleUpdate(t.reportAt)
@@ -118,19 +125,19 @@ func (r *reporter) sendReportWithin(t *task, maxResultBytes int) {
 		if sent.resultBytes <= maxResultBytes {
 			sent.result = t.result
 		}
-	} else if partner, isLinked := r.network.GetLink(t.copy.GetPartner()); !isLinked || partner.Silence > maxPartnerSilence {
+	} else if partner, isLinked := r.network.GetLink(t.copy.GetPartner()); !isLinked || partner.Silence > r.getProfile(partner.Peer.ID).maxPartnerSilence {
 		sent.finish = 0 // the confirmation of the second copy may take any time
 	} else { // copies that were planned at the same moment may share the link
 		pendingBytes := r.config.Transfers.GetPendingBytes(func(peer mesh.NodeID) bool { return peer == partner.Peer.ID })
 		sent.finish = max(sent.finish, partner.GetAirtime(pendingBytes))
 	}
-	r.sendMessage(t.id.Requester.ID, sent.appendTo(r.beginMessage(typeReport, t.id)))
+	r.sendInClass(t.id.Requester.ID, class, sent.appendTo(r.beginMessage(typeReport, t.id)))
 }
 
 // publishResult sends the result to the requester. The input must be confirmed on two drones first (promise P1).
 func (r *reporter) publishResult(t *task) {
-	t.result.drones, t.reportDelay = t.storedOn, r.getTimeout(t.id.Requester.ID)
-	r.sendReportWithin(t, mesh.MaxPayloadBytes)
+	t.result.drones, t.reportDelay = t.storedOn, r.getTimeout(t.id.Requester.ID)+r.getProfile(t.id.Requester.ID).maxHold
+	r.sendReportWithin(t, mesh.MaxPayloadBytes, mesh.ClassUrgent)
 }
 
 // adoptAcceptance takes the requester's word that the input has been on the two drones of pair, unless that is

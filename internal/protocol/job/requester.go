@@ -43,9 +43,7 @@ type Requester struct {
 	ledger
 	flooder     RequesterNetwork
 	rounds      recoveryProgress
-	transfers   *transfer.Manager
 	tuning      Tuning
-	channels    []channelMeter
 	submissions submissionMeter
 	isUploading bool // some job polls its upload
 
@@ -74,8 +72,8 @@ type progress struct {
 
 // NewRequester recovers the ledger and registers a Requester with the network.
 func NewRequester(config RequesterConfig) *Requester {
-	r := &Requester{flooder: config.Network, transfers: config.Transfers, tuning: config.Tuning}
-	r.ledger = ledger{port: port{environment: config.Environment, network: config.Network}, store: config.Store, openByKey: map[string]*openJob{}}
+	r := &Requester{flooder: config.Network, tuning: config.Tuning}
+	r.ledger = ledger{port: port{environment: config.Environment, network: config.Network, transfers: config.Transfers}, store: config.Store, openByKey: map[string]*openJob{}}
 	config.Network.Handle(mesh.ProtocolJob, r.handleDatagram)
 	r.recoverLedger()
 	r.applyRestore()

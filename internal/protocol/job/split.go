@@ -236,12 +236,13 @@ func (s *scheduler) chooseDivision(t *task, renewal *leaseEntry, ahead *schedule
 		return division{standbyStrips: StripCount / partCount}
 	}
 	link, _ := s.network.GetLink(t.token.drone)
+	sharingCost := s.getProfile(t.token.drone).sharingCost
 	bestCost, changeCost := mesh.Never, minChangeGain+scaleDuration(finishes[min(t.standbyStrips, len(finishes)-1)], changeGainShare)
 	for stripCount, holderFinish := range finishes {
 		option := division{standbyStrips: stripCount}
 		cost := max(holderFinish, t.predictDivision(ahead, option, now)+link.RoundTrip/2)
 		if stripCount > 0 {
-			cost += scaleDuration(min(max(0, finishes[0]-t.whole.Total), ahead.work), haloDelayShare)
+			cost += sharingCost + scaleDuration(min(max(0, finishes[0]-t.whole.Total), ahead.work), haloDelayShare)
 		}
 		if t.isAnswered && stripCount != t.standbyStrips {
 			cost += changeCost
@@ -251,7 +252,7 @@ func (s *scheduler) chooseDivision(t *task, renewal *leaseEntry, ahead *schedule
 		}
 	}
 	claim := division{t.standbyStrips, true}
-	if renewal.mayHandOver && (renewal.crashCount > 0 || t.predictDivision(ahead, claim, now)+changeCost+link.RoundTrip < bestCost) {
+	if renewal.mayHandOver && (renewal.crashCount > 0 || t.predictDivision(ahead, claim, now)+changeCost+link.RoundTrip+sharingCost < bestCost) {
 		return claim
 	}
 	return best

@@ -46,6 +46,9 @@ type task struct {
 	expectedSyncDelay time.Duration // at createdAt
 	plannedPartner    mesh.NodeID   // the partner that plannedStorage applies to, or zero once custody has replaced it
 
+	pairedAt       time.Duration // when replaceSilentPartner last chose the partner, or zero
+	silentPartners []mesh.NodeID // those that it has replaced
+
 	lease
 	computation
 	moveState
@@ -149,8 +152,7 @@ func (d *taskTable) recordEvent(t *task, event audit.Event) {
 
 // isIsolated reports whether no drone has been heard lately.
 func (d *taskTable) isIsolated() bool {
-	const minSilence = 230 * time.Millisecond // more than two beacons
 	return !slices.ContainsFunc(d.network.GetDroneLinks(), func(link mesh.Link) bool {
-		return link.IsBusy || link.Silence < max(minSilence, link.Timeout)
+		return link.IsBusy || link.Silence < max(d.getProfile(link.Peer.ID).maxBeaconSilence, link.Timeout)
 	})
 }

@@ -24,12 +24,14 @@ func (r *Requester) startUpload(job *openJob, now time.Duration) {
 	link, _ := r.network.GetLink(job.ingress)
 	ingress := r.getLoad(job.ingress)
 	isLagging := ingress.getLagDelay(r.environment.GetSustainedLag()) > minHeldLag
-	if !isLagging && ingress.shedShare == 0 && job.best.ready < link.GetAirtime(s.queuedBytes+s.sizeBytes)+minHeldWait {
+	job.upload = r.transfers.Send(job.ingress, job.blob, s.getStreamDueTime(now))
+	if r.transfers.IsShared(job.ingress) {
+		job.upload.AwaitGrant()
+		job.blob.Release()
+	} else if !isLagging && ingress.shedShare == 0 && job.best.ready < link.GetAirtime(s.queuedBytes+s.sizeBytes)+minHeldWait {
 		job.blob.Release()
 	}
-	job.upload = r.transfers.Send(job.ingress, job.blob, s.getStreamDueTime(now))
 	candidates := r.rankCandidates(job, &s)
-	job.hiddenLoad = estimateHiddenLoad(candidates) * getImpact(link.GetAirtime(s.sizeBytes))
 	job.attempt, job.phase, job.timerAt, job.missedQueries = s.attempt, phaseUploading, now, 0
 	job.startedAt, job.Placement.Ingress, job.isPlaced, job.isStored = now, job.ingress, false, false
 	job.queriedAt, job.forecasts, job.isStallReported, job.isArriving = 0, map[mesh.NodeID]time.Duration{}, false, false
@@ -49,11 +51,16 @@ func (r *Requester) handlePlacement(job *openJob, plan bid) {
 	case job.phase != phaseUploading:
 	case plan.refusal != "":
 		r.countEvent("job_starts_declined")
-		job.refusedRounds++
 		job.recordAnswer(job.ingress, plan.refusal, now)
 		job.closeUploads()
+		if job.best = plan; r.transfers.IsShared(job.ingress) { // the start was the round's only offer
+			job.avoided = job.ingress
+			r.closeRound(job, now)
+			return
+		}
+		job.refusedRounds++
 		job.Ticket.setReason(plan.refusal, plan.finish)
-		job.best, job.phase, job.timerAt = plan, phaseBackoff, now
+		job.phase, job.timerAt = phaseBackoff, now
 	default:
 		job.blob.Release()
 		job.recordAnswer(job.ingress, "", now)
@@ -77,7 +84,9 @@ func (r *Requester) handlePlacement(job *openJob, plan bid) {
 // that the link layer still hears is more likely busy than gone.
 func (r *Requester) getStreamDeadline(job *openJob, stream *transfer.Outgoing, drone mesh.NodeID) time.Duration {
 	timeout := r.getUsualDelay(drone) + streamStatusPeriod
-	if r.isPresent(drone, stream.GetHeardAt(), timeout) {
+	if r.transfers.IsShared(drone) {
+		timeout = r.getSharedStreamTimeout(job, drone)
+	} else if r.isPresent(drone, stream.GetHeardAt(), timeout) {
 		r.scheduleUpdate(max(stream.GetHeardAt()+timeout, r.getNow()+minTimeout/2)) // the link may fall silent first
 		timeout = presenceFactor * (r.getTimeout(drone) + streamStatusPeriod)
 	}
@@ -87,7 +96,6 @@ func (r *Requester) getStreamDeadline(job *openJob, stream *transfer.Outgoing, d
 
 func (r *Requester) advanceUpload(job *openJob, now time.Duration) {
 	job.timerAt = mesh.Never
-	r.paceUploads(job)
 	if !job.blob.IsComplete() && r.isDue(job.startedAt+r.getTimeout(job.ingress), now) {
 		job.blob.Release() // the placement may be lost
 	}

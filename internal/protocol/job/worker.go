@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/audit"
+	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/ordered"
 	"github.com/vuhara/swarmnet/internal/base/wire"
@@ -26,6 +27,8 @@ type WorkerConfig struct {
 	Custody     *custody.Manager
 	Store       store.Store
 	Runner      Runner
+	// Navigator may be nil on a drone without GPS.
+	Navigator geo.Navigator
 	// Merge is nil if the Runner's jobs cannot be split.
 	Merge  MergeFunc
 	Tuning Tuning
@@ -50,7 +53,7 @@ type Worker struct {
 
 // NewWorker registers a Worker with the network and with custody.
 func NewWorker(config WorkerConfig) *Worker {
-	table := &taskTable{port: port{environment: config.Environment, network: config.Network}, config: config, self: config.Environment.Self.ID}
+	table := &taskTable{port: port{environment: config.Environment, network: config.Network, transfers: config.Transfers}, config: config, self: config.Environment.Self.ID}
 	w := &Worker{
 		taskTable: table, bidder: &bidder{loadMeter: &loadMeter{taskTable: table}}, reporter: &reporter{table},
 		tombstones: tombstones{store: config.Store, capacityBytes: maxTombstoneBytes},
@@ -106,6 +109,7 @@ func (w *Worker) updateTasks(now time.Duration) {
 		}
 	}
 	for _, t := range w.tasks.All() {
+		w.replaceSilentPartner(t, now)
 		switch {
 		case !t.copy.IsComplete() || !w.isDue(t.reportAt, now):
 		case w.config.IsRevoked(t.id.Requester.ID):
@@ -224,9 +228,9 @@ func (w *Worker) HandleConfirmed(c *custody.Copy) {
 		w.reporter.publishResult(t)
 	case t.role == roleHolder:
 		w.recordEvent(t, audit.Event{Kind: audit.Holding})
-		w.reporter.sendReport(t)
+		w.reporter.reportStorage(t)
 	case c.IsPrimary() && t.holderFinishAt != 0: // otherwise only the holder can tell whether the job is on time
-		w.reporter.sendReport(t)
+		w.reporter.reportStorage(t)
 	}
 }
 
@@ -290,7 +294,7 @@ func (w *Worker) handleDroneMessage(origin mesh.NodeID, messageType byte, reader
 	w.requestUpdate()
 	switch messageType {
 	case typeKindsQuery:
-		w.sendControlMessage(origin, w.appendKindList(w.scratch[:0].Byte(typeKinds)))
+		w.sendControlMessage(origin, w.appendKindList(w.scratch[:0].Byte(typeKinds)), false)
 	case typeKinds:
 		w.addKindList(reader.Rest())
 	case typePart:
@@ -345,7 +349,7 @@ func (w *Worker) handleRequesterMessage(incarnation mesh.Incarnation, messageTyp
 	case messageType == typeFetch:
 		if pair := readPair(reader); reader.Err() == nil {
 			t.adoptAcceptance(pair)
-			w.reporter.sendReportWithin(t, mesh.MaxPayloadBytes)
+			w.reporter.sendReportWithin(t, mesh.MaxPayloadBytes, mesh.ClassUrgent)
 		}
 	case messageType == typeGrant:
 		granted, hasLease, echo, isHolderLost, pair := readToken(reader), reader.Bool(), reader.Duration(), reader.Bool(), readPair(reader)
@@ -445,6 +449,9 @@ func (w *Worker) admitJob(id ID, s *specification, stream transfer.StreamID, acc
 			}
 			w.leases.adoptToken(existing, h.token)
 			existing.reportAt, existing.transferredAt = now, now
+		}
+		if plan.refusal == "" && w.transfers.IsShared(requester) {
+			w.transfers.GrantInTurn(requester, stream, upload.DueAt)
 		}
 		if plan.refusal == "" && p.isProbe {
 			w.bidder.uploadRate.recordProbe(now, requester)

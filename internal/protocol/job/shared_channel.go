@@ -1,0 +1,106 @@
+package job
+
+import (
+	"slices"
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/net/transfer"
+)
+
+// On a shared channel a handheld starts each job on its best drone, which grants the uploads in turn and forwards each to a
+// near neighbor. Links between drones are blocked without warning, so a silent partner is replaced instead of predicted.
+// See journal/upload-grants.md.
+const (
+	// copyAirtimeWeight turns the airtime of a second copy into the delay that it causes to the drones that sense it.
+	copyAirtimeWeight = 3
+	// copyDistanceCost is charged for a copy over one kilometer, and grows with the square of the distance. A weaker signal
+	// loses more frames to other senders, which the rate of an idle link does not show.
+	copyDistanceCost = 80 * time.Millisecond
+	// minPartnerTimeout is the least silence after which a partner that owes an answer is replaced.
+	minPartnerTimeout = 250 * time.Millisecond
+	// maxPartnerReplacements bounds the further copies that a congested channel can cause for one job.
+	maxPartnerReplacements = 2
+)
+
+// getCopyCost returns the delay that a copy of sizeBytes over link causes to other jobs.
+func (d *taskTable) getCopyCost(link *mesh.Link, sizeBytes int) time.Duration {
+	cost := copyAirtimeWeight * link.GetAirtime(sizeBytes)
+	if d.config.Navigator != nil && link.HasPosition() {
+		if fix := d.config.Navigator.GetFix(); fix.Valid {
+			kilometers := fix.Position.Distance(link.Position) / 1000
+			cost += scaleDuration(copyDistanceCost, kilometers*kilometers)
+		}
+	}
+	return cost
+}
+
+// predictSharedForward is predictForward for a neighbor on a shared channel. The last burst leaves after the upload has ended.
+func (p *planner) predictSharedForward(n *neighbor) transferPlan {
+	pendingBytes := p.transfers.GetPendingBytes(func(peer mesh.NodeID) bool { return peer == n.link.Peer.ID })
+	lastBurst := n.link.GetAirtime(min(p.sizeBytes, standardInputBytes/4))
+	return transferPlan{
+		finish:  max(p.upload.finish+lastBurst, n.link.GetAirtime(pendingBytes+p.sizeBytes)) + n.link.RoundTrip/2,
+		airtime: max(p.upload.airtime+lastBurst, n.link.GetAirtime(p.sizeBytes)),
+		backlog: p.upload.backlog, cost: p.getCopyCost(n.link, p.sizeBytes), survival: 1,
+	}
+}
+
+// getSharedStreamTimeout returns the silence after which the upload of job to drone counts as dead. A link repeats what it
+// has lost, so a new attempt gains only if that link has ended.
+func (r *Requester) getSharedStreamTimeout(job *openJob, drone mesh.NodeID) time.Duration {
+	link, isLinked := r.network.GetLink(drone)
+	hasMoved := !isLinked && len(r.network.GetDroneLinks()) > 0
+	if hasMoved && job.Ticket != nil || isLinked && link.UpTime > job.startedAt && !job.isPlaced {
+		return 0
+	}
+	return presenceFactor*transfer.SharedStatusInterval + r.getTimeout(drone)
+}
+
+// replaceSilentPartner sends the second copy of a job that is not yet stored to another neighbor, if its partner owes an
+// answer and is not heard at all. Custody would do so too, but only after the job has been refused.
+func (w *Worker) replaceSilentPartner(t *task, now time.Duration) {
+	partner := t.copy.GetPartner()
+	if t.isStored() || !t.copy.IsPrimary() || t.copy.IsRecovered() || len(t.silentPartners) >= maxPartnerReplacements ||
+		!w.transfers.IsShared(partner) || !w.canExecute(t) {
+		return
+	}
+	awaitedAt := max(t.createdAt, t.pairedAt)
+	if t.isAnswered {
+		if !t.copy.IsComplete() {
+			return
+		}
+		awaitedAt = max(awaitedAt, t.readyAt)
+	}
+	if link, isLinked := w.network.GetLink(partner); isLinked &&
+		!w.isDue(max(awaitedAt, now-link.Silence)+max(minPartnerTimeout, w.getUsualDelay(partner)), now) {
+		return
+	}
+	replacement := w.chooseReplacement(t)
+	if replacement == 0 {
+		return
+	}
+	w.countEvent("job_partners_replaced")
+	t.silentPartners, t.pairedAt = append(t.silentPartners, partner), now
+	w.config.Custody.ReplacePartner(t.copy.ID, replacement)
+	if t.token.drone == partner {
+		w.leases.adoptToken(t, t.token.getNextTerm(w.self))
+	}
+	t.isAnswered, t.partnerHeardAt, t.renewAt = false, now, now
+	w.requestUpdate()
+}
+
+// chooseReplacement returns the neighbor that takes another copy of t most cheaply, or 0.
+func (w *Worker) chooseReplacement(t *task) (best mesh.NodeID) {
+	bestCost := mesh.Never
+	for _, link := range w.network.GetDroneLinks() {
+		advertised, _ := decodeLoad(link.Status)
+		if id := link.Peer.ID; id == t.copy.GetPartner() || slices.Contains(t.silentPartners, id) || link.IsSuspect || advertised.freeBytes < t.sizeBytes {
+			continue
+		}
+		if cost := w.getCopyCost(&link, t.sizeBytes) + advertised.getStall(); cost < bestCost {
+			best, bestCost = link.Peer.ID, cost
+		}
+	}
+	return best
+}
