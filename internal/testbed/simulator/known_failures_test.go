@@ -280,6 +280,14 @@ func TestForwardingLoopsStayRareAndEndUnderChurn(t *testing.T) {
 	counters := f.GetCounters()
 	require.Positive(t, counters["route_rerouted"])
 	require.Less(t, counters["route_dropped_no_progress"], counters["route_forwarded"]/1000)
-	f.Run(5 * time.Second)
-	require.Equal(t, counters["route_forwarded"], f.GetCounters()["route_forwarded"])
+	// Only the mission log's periodic comparison, and its answer, may still be forwarded.
+	const step, maxRepairTime = 100 * time.Millisecond, 500 * time.Millisecond
+	for quietTime, repairedAt := time.Duration(0), f.Now(); quietTime < 5*time.Second; counters = f.GetCounters() {
+		if f.Run(step); f.GetCounters()["mission_repairs"] != counters["mission_repairs"] {
+			repairedAt = f.Now()
+		} else if f.Now()-repairedAt > maxRepairTime {
+			require.Equal(t, counters["route_forwarded"], f.GetCounters()["route_forwarded"])
+			quietTime += step
+		}
+	}
 }
