@@ -154,6 +154,11 @@ type Network interface {
 	// PredictSurvival returns the probability that the link to neighbor works throughout the next
 	// horizon, or 0 if there is no such link.
 	PredictSurvival(neighbor NodeID, horizon time.Duration) float64
+	// PostponeHandover keeps a handheld with its present drone for duration, unless the link fails or a better
+	// drone has waited for 10 s. Unacknowledged urgent or bulk data does so too.
+	PostponeHandover(duration time.Duration)
+	// IsHandingOver reports whether a handheld is between two drones, so that a missing link is no lack of coverage.
+	IsHandingOver() bool
 	// SetStatus replaces the value that this drone's beacons carry to its neighbors.
 	SetStatus(status []byte)
 }

@@ -76,7 +76,7 @@ func (l *localNode) rotateBeaconKeys() error {
 func (r *radioInterface) sendBeacon() {
 	l, b := r.local, &r.beacon
 	address := [interfaceCount]radio.Address{radio.BroadcastMesh, radio.BroadcastAccess}[r.kind]
-	if l.now >= b.enrollmentTime {
+	if l.now >= b.enrollmentTime && l.selector == nil {
 		b.enrollmentTime = l.now + enrollmentInterval
 		l.handshaker.sendBulletin(address, l.keyring.GetEnrollment(l.self))
 	}
@@ -90,6 +90,10 @@ func (r *radioInterface) sendBeacon() {
 	b.latest = l.handler.AppendBeacon(b.latest, r.kind)
 	if len(b.latest) > headerLength+MaxBeaconBytes {
 		panic("link: AppendBeacon exceeded MaxBeaconBytes")
+	}
+	if l.selector != nil {
+		r.sendUnicastBeacon(headerLength - 1)
+		return
 	}
 	airBytes := beaconHeaderBytes + 2 + len(b.latest) - beaconCounterBytes + tagBytes + radio.PacketOverheadBytes
 	interval := b.interval
@@ -136,6 +140,11 @@ func (l *localNode) receiveBeacon(packet *radio.Packet) bool {
 	id := readSender(data)
 	if r := l.getInterface(id); r == nil || data[0] != packetMeshBeacon+byte(r.kind) {
 		return true // for another interface on a shared radio
+	}
+	if l.selector != nil {
+		if l.selector.ObserveBeacon(id, packet.SignalDBm); !l.selector.IsSelected(id) {
+			return true
+		}
 	}
 	keyID, counter := binary.LittleEndian.Uint32(data[senderHeaderBytes:]), binary.LittleEndian.Uint32(data[senderHeaderBytes+4:])
 	n := l.table.neighbors[id]

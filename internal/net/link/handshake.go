@@ -178,6 +178,9 @@ func (s *session) setKeys(sending, receiving *noise.CipherState) {
 
 // requestHandshake reacts to an unauthenticated hint that the node id at address has no usable session with this node.
 func (h *handshaker) requestHandshake(id mesh.NodeID, address radio.Address) {
+	if h.selector != nil && !h.selector.IsSelected(id) {
+		return
+	}
 	n := h.table.getOrAddNeighbor(id)
 	if n == nil {
 		h.reportRevocation(id, address)
@@ -324,7 +327,9 @@ func (h *handshaker) sendSolicitation(address radio.Address) {
 // receiveSolicitation cannot loop: an initiator never answers with a solicitation.
 func (h *handshaker) receiveSolicitation(packet *radio.Packet) bool {
 	id := readSender(packet.Data)
-	h.requestHandshake(id, packet.Source)
+	if !h.isForOtherDrone(packet.Data) {
+		h.requestHandshake(id, packet.Source)
+	}
 	return id != 0
 }
 

@@ -61,6 +61,7 @@ type localNode struct {
 	radio       radio.Radio
 	tuning      Tuning
 	handler     Handler
+	selector    Selector // nil if every neighbor gets a session
 	self        mesh.NodeID
 
 	now      time.Duration

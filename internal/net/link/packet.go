@@ -18,7 +18,7 @@ const (
 	packetAccessBeacon               // as packetMeshBeacon
 	packetInitiation                 // sender (4), Noise message
 	packetResponse                   // sender (4), Noise message
-	packetSolicitation               // sender (4)
+	packetSolicitation               // sender (4), and in a broadcast the solicited drone (4)
 	packetBulletin                   // a signed enrollment or revocation
 )
 

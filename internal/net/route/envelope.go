@@ -14,6 +14,7 @@ const (
 	kindRelayed = 0x80 + iota
 	kindFlood
 	kindProbe // has no content: it breaks a link that works in one direction only
+	kindLeave // has no content: the sending handheld is about to change drones
 )
 
 const (

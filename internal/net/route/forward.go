@@ -267,7 +267,7 @@ func (f *forwarder) forwardEnvelope(e *envelope, class mesh.Class, now time.Dura
 
 // rerouteDatagram sends a datagram that a broken link to lost did not deliver over another link.
 func (f *forwarder) rerouteDatagram(lost *link.Neighbor, class mesh.Class, data []byte) {
-	if len(data) == 0 || data[0] == kindFlood || data[0] == kindProbe || len(f.neighbors.drones) == 0 {
+	if len(data) == 0 || data[0] == kindFlood || data[0] == kindProbe || data[0] == kindLeave || len(f.neighbors.drones) == 0 {
 		return
 	}
 	now := f.environment.Clock.Now()

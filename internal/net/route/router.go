@@ -7,12 +7,14 @@
 package route
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/identity"
+	"github.com/vuhara/swarmnet/internal/net/access"
 	"github.com/vuhara/swarmnet/internal/net/link"
 	"github.com/vuhara/swarmnet/internal/net/predict"
 )
@@ -34,6 +36,8 @@ type Config struct {
 	Link        *link.Layer
 	Navigator   geo.Navigator
 	Tuning      Tuning
+	// AccessRadio is nil unless the node chooses its access channel itself.
+	AccessRadio *access.Radio
 }
 
 // role is the behavior in which drones and handhelds differ.
@@ -54,6 +58,7 @@ type Router struct {
 	environment *mesh.Environment
 	role        role
 	drone       *droneRole // nil on a handheld
+	access      *accessControl
 	startTime   time.Duration
 	// beaconReader is reused, because a reader that is passed to an interface would be allocated for each beacon.
 	beaconReader wire.Reader
@@ -75,6 +80,9 @@ func New(config Config) (*Router, error) {
 	} else {
 		r.role = &handheldRole{neighbors: neighbors}
 	}
+	if r.access, err = newAccessControl(config, neighbors); err != nil {
+		return nil, fmt.Errorf("configure the access radio: %w", err)
+	}
 	r.forwarder.role = r.role
 	r.flooder = newFlooder(r.forwarder)
 	config.Link.SetHandler((*linkHandler)(r))
@@ -84,6 +92,7 @@ func New(config Config) (*Router, error) {
 // Tick runs the router's timers. Call it between the link layer's Receive and Transmit.
 func (r *Router) Tick() {
 	r.deliverLoopback()
+	r.access.runTimers()
 	if r.drone != nil {
 		r.drone.runTimers(r.environment.Clock.Now())
 	}
@@ -157,14 +166,14 @@ type linkHandler Router
 
 func (h *linkHandler) AppendBeacon(buffer []byte, radioInterface link.Interface) []byte {
 	now := h.environment.Clock.Now()
-	return h.role.appendBeacon(appendMotion(buffer, h.locator.getMotion(now)), radioInterface, now)
+	return h.role.appendBeacon(h.access.appendBeacon(buffer, radioInterface, now), radioInterface, now)
 }
 
 func (h *linkHandler) HandleBeacon(from *link.Neighbor, payload []byte) {
 	n, now := from.Context.(*neighbor), h.environment.Clock.Now()
 	reader := &h.beaconReader
 	*reader = *wire.NewReader(payload)
-	motion := readMotion(reader, now)
+	motion := h.access.readBeacon(reader, n, now)
 	if reader.Err() == nil {
 		h.recordBeacon(n, motion, now)
 		h.role.readBeacon(reader, n, now)
@@ -183,12 +192,17 @@ func (h *linkHandler) HandleDatagram(from *link.Neighbor, class mesh.Class, data
 	case data[0] == kindFlood:
 		h.handleFlood(from, class, data)
 	case data[0] == kindProbe:
+	case data[0] == kindLeave:
+		h.access.handleLeave(from.Peer.ID)
 	default:
 		h.deliverPayload(from.Peer, mesh.Protocol(data[0]), data[1:])
 	}
 }
 
-func (h *linkHandler) HandleLinkUp(up *link.Neighbor) { h.addNeighbor(up) }
+func (h *linkHandler) HandleLinkUp(up *link.Neighbor) {
+	h.addNeighbor(up)
+	h.access.handleLinkUp()
+}
 
 func (h *linkHandler) HandleLinkDown(down *link.Neighbor) {
 	n := down.Context.(*neighbor)

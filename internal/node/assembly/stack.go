@@ -54,7 +54,11 @@ func NewStack(config Config) (*Stack, error) {
 	if err := config.Tuning.Validate(); err != nil {
 		return nil, err
 	}
-	if err := configureDevices(config.Environment.Self.ID, config.Devices, config.Tuning.WiFi); err != nil {
+	if err := configureDevices(config.Devices, config.Tuning.WiFi); err != nil {
+		return nil, err
+	}
+	accessRadio, err := newAccessRadio(config.Environment.Self.ID, config.Devices, config.Tuning.WiFi)
+	if err != nil {
 		return nil, err
 	}
 	links, err := link.New(link.Config{
@@ -65,6 +69,7 @@ func NewStack(config Config) (*Stack, error) {
 	}
 	router, err := route.New(route.Config{
 		Environment: config.Environment, Keyring: config.Keyring, Link: links, Navigator: config.Navigator, Tuning: config.Tuning.Route,
+		AccessRadio: accessRadio,
 	})
 	if err != nil {
 		return nil, err

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/net/radio"
 )
 
@@ -37,13 +36,8 @@ type deviceDefaults struct {
 	minWindowSlots    uint16
 }
 
-var (
-	// Handhelds do not hear each other, so RTS and CTS protect all their unicasts.
-	handheldDefaults = deviceDefaults{maxPeerLossDB: 90, rtsThresholdBytes: 1, minWindowSlots: 15}
-	accessDefaults   = deviceDefaults{maxPeerLossDB: 90, minWindowSlots: 15}
-	// Drones hear each other for kilometers, so many contend at once and few are hidden.
-	meshDefaults = deviceDefaults{maxPeerLossDB: 91, minWindowSlots: 31}
-)
+// Drones hear each other for kilometers, so many contend at once and few are hidden.
+var meshDefaults = deviceDefaults{maxPeerLossDB: 91, minWindowSlots: 31}
 
 const (
 	// defaultCoverageClass covers the distance to which such peers drift.
@@ -51,21 +45,14 @@ const (
 	maxWindowSlots       = 1023
 )
 
-// configureDevices puts all access radios on one channel and all mesh radios on another, because the link layer
-// finds its neighbors only on the channels that it is on. A third radio stays off.
-func configureDevices(self mesh.NodeID, devices []radio.Device, tuning WiFiTuning) error {
+// configureDevices puts all mesh radios on one channel. A third radio stays off, and package access runs the access radio.
+func configureDevices(devices []radio.Device, tuning WiFiTuning) error {
 	for _, device := range devices {
-		key, overrides, defaults := "access", tuning.Access, accessDefaults
-		switch role := device.GetRole(); {
-		case role == radio.RoleThird:
+		if device.GetRole() != radio.RoleMesh {
 			continue
-		case role == radio.RoleMesh:
-			key, overrides, defaults = "mesh", tuning.Mesh, meshDefaults
-		case self.IsHandheld():
-			key, overrides, defaults = "handheld", tuning.Handheld, handheldDefaults
 		}
-		if err := device.Configure(overrides.getSettings(device.ListChannels(), defaults)); err != nil {
-			return fmt.Errorf("tuning.wifi.%s: %w", key, err)
+		if err := device.Configure(tuning.Mesh.getSettings(device.ListChannels(), meshDefaults)); err != nil {
+			return fmt.Errorf("tuning.wifi.mesh: %w", err)
 		}
 	}
 	return nil

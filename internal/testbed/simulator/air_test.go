@@ -39,9 +39,9 @@ func TestLightLoadFinishesOnEachWiFiProfile(t *testing.T) {
 		require.Empty(t, result.Violations, profile)
 		assert.Equal(t, result.Jobs.Offered, result.Jobs.Succeeded, profile)
 		assert.Equal(t, result.Messages.Offered, result.Messages.Delivered, profile)
-		require.Len(t, result.Air.Channels, 2, profile)
+		assert.GreaterOrEqual(t, len(result.Air.Channels), 4, "%s: the mesh, and at least three access channels", profile)
+		assert.Len(t, result.Air.Channels[len(result.Air.Channels)-1].Drones, 4, profile)
 		for _, channel := range result.Air.Channels {
-			assert.Len(t, channel.Drones, 4, profile)
 			assert.InDelta(t, float64(channel.Airtime), float64(channel.MeanBusyFraction), float64(channel.Airtime/3), "%s: the drones hear almost every frame", profile)
 		}
 		assert.Greater(t, result.Air.FramesPerMessage, report.Figure(4), profile)
@@ -135,6 +135,6 @@ func TestLinkFaultsApplyToTheAir(t *testing.T) {
 func TestWiFiRunDoesNotDependOnTheWorkerCount(t *testing.T) {
 	first, second := runOnWiFi(t, "three_radio", minShardedDroneCount, 1, ""), runOnWiFi(t, "three_radio", minShardedDroneCount, 3, "")
 	require.Positive(t, first.Jobs.Succeeded)
-	require.Equal(t, first.Air.Channels, second.Air.Channels)
+	require.Equal(t, fmt.Sprintf("%#v", first.Air.Channels), fmt.Sprintf("%#v", second.Air.Channels)) // an idle channel has a NaN
 	require.Equal(t, first.Counters, second.Counters)
 }

@@ -24,7 +24,7 @@ const (
 )
 
 // sharedChannel puts all access links on one Wi-Fi channel, which carries about 20 Mbit/s at MCS 3.
-var sharedChannel = []string{"radio.wifi.profile=two_radio", "tuning.wifi.handheld.rate_mask=15"}
+var sharedChannel = []string{"radio.wifi.profile=two_radio", "tuning.wifi.access.channel=1", "tuning.wifi.handheld.rate_mask=15"}
 
 // listCarrierSenseOverrides is sharedChannel with all handhelds in the first cell, where they hear each other.
 func listCarrierSenseOverrides(handheldCount int) []string {

@@ -41,11 +41,11 @@ func TestKilledDroneLeavesTheAir(t *testing.T) {
 	assert.Empty(t, result.Violations)
 	assert.Positive(t, result.Jobs.Succeeded)
 	assert.Equal(t, result.Messages.Offered, result.Messages.Delivered)
-	require.Len(t, result.Air.Channels, 2)
+	require.Len(t, result.Air.Channels, 4)
 
 	hosts, _, err := readHosts([]string{config.OutputDirectory})
 	require.NoError(t, err)
-	surveys := hosts[0].Air[0].Surveys
+	surveys := hosts[0].Air[3].Surveys
 	assert.Less(t, surveys[1].SampledAt, 2500*time.Millisecond)
 	assert.Equal(t, 3*time.Second, surveys[2].SampledAt)
 }
@@ -64,8 +64,8 @@ func TestHostsShareOneAir(t *testing.T) {
 	var hosts errgroup.Group
 	var directories []string
 	for index := range cluster.Hosts {
-		config := newWiFiConfig(t, "events: [{at_s: 0, kind: isolate, drone: {group: fleet, index: 3}, for_s: 60}]")
-		config.Cluster, config.DrainLimit = cluster, 5*time.Second
+		config := newWiFiConfig(t, "events: [{at_s: 0, kind: isolate, drone: {group: fleet, index: 3}, for_s: 60}, {at_s: 0, kind: handhelds_offline, group: team, for_s: 1.5}]")
+		config.Cluster, config.DrainLimit = cluster, 15*time.Second
 		config.Cluster.Index, directories = index, append(directories, config.OutputDirectory)
 		hosts.Go(func() error { return Bench(t.Context(), config) })
 	}
@@ -74,7 +74,8 @@ func TestHostsShareOneAir(t *testing.T) {
 	require.NoError(t, err)
 	assert.Empty(t, result.Violations)
 	assert.Positive(t, result.Jobs.Succeeded)
-	require.Len(t, result.Air.Channels, 2)
-	assert.Len(t, result.Air.Channels[1].Drones, 4)
-	assert.Positive(t, result.Air.Channels[1].RetryDrops, "the isolated drone of the second host answers nobody")
+	require.Len(t, result.Air.Channels, 4)
+	assert.Len(t, result.Air.Channels[3].Drones, 4)
+	access := result.Air.Channels[:3]
+	assert.Positive(t, access[0].RetryDrops+access[1].RetryDrops+access[2].RetryDrops, "no drone answers the offline handhelds")
 }

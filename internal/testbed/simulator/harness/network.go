@@ -138,6 +138,10 @@ func (n *network) PredictSurvival(neighbor mesh.NodeID, _ time.Duration) float64
 
 func (n *network) SetStatus(status []byte) { n.status = slices.Clone(status) }
 
+func (*network) PostponeHandover(time.Duration) {}
+
+func (*network) IsHandingOver() bool { return false }
+
 func (n *network) MonitorNeighbor(peer mesh.Peer, _ time.Duration) mesh.Liveness {
 	link, isLinked := n.GetLink(peer.ID)
 	if !isLinked || peer.Incarnation != 0 && link.Peer != peer {

@@ -1,0 +1,198 @@
+package access
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/net/predict"
+	"github.com/vuhara/swarmnet/internal/net/radio"
+)
+
+// The assumed propagation only ranks the drones. What it gets wrong for all of them is measured as excess loss.
+const (
+	flightHeightM, pathLossExponent, antennaGainDB = 120, 2.2, 9
+	// defaultSeparationM is the assumed distance between two neighboring drones of which one has no position.
+	defaultSeparationM = 1000
+	// maxUsefulSNRDB is that of the fastest rate, with a margin for fading. Below minUsableSNRDB no rate works.
+	maxUsefulSNRDB, minUsableSNRDB = 26, 0
+	// predictionHorizon is how far ahead drones are compared.
+	predictionHorizon = 5 * time.Second
+)
+
+const (
+	// candidateLifetime is how long a drone that is neither heard nor advertised stays a candidate.
+	candidateLifetime = 20 * time.Second
+	// maxCandidateCount bounds what unauthenticated beacons can add.
+	maxCandidateCount = 64
+	// A beacon has signalWeight in the averages of its drone, and commonLossWeight in that of all drones.
+	signalWeight, commonLossWeight = 0.15, 0.005
+	// minRetryDelay doubles with each consecutive failure of a drone.
+	minRetryDelay = 1500 * time.Millisecond
+	// halfRateClientCount is the number of clients that costs a cell 3 dB.
+	halfRateClientCount = 30
+	// islandPenaltyDB applies to a drone that reaches less than half as many drones as another candidate.
+	islandPenaltyDB = 30
+)
+
+// candidate is what a handheld knows of one drone.
+type candidate struct {
+	Cell
+	channel        *radio.ChannelInfo
+	updateTime     time.Duration
+	reachableCount int // of drones; 0 if unknown
+
+	// The averages of its beacons' SNR, and of the amount by which that was below the prediction.
+	snrDB, excessLossDB    float64
+	isHeard, hasExcessLoss bool
+	heardTime              time.Duration
+
+	failureCount int
+	retryTime    time.Duration
+}
+
+// candidateTable ranks the drones that a handheld has heard, or that its drones have advertised.
+type candidateTable struct {
+	radio      *Radio
+	getMotion  func() *predict.Motion
+	candidates []*candidate
+	// commonLossDB is the excess loss toward all drones, such as that of a ruin or of their reduced power.
+	commonLossDB    float64
+	lossSampleCount int
+}
+
+func (t *candidateTable) findCandidate(drone mesh.NodeID) *candidate {
+	if index := slices.IndexFunc(t.candidates, func(c *candidate) bool { return c.Drone == drone }); index >= 0 {
+		return t.candidates[index]
+	}
+	return nil
+}
+
+// updateCandidate returns the entry of drone on channel, or nil if the table is full.
+func (t *candidateTable) updateCandidate(drone mesh.NodeID, channel *radio.ChannelInfo, now time.Duration) *candidate {
+	c := t.findCandidate(drone)
+	if c == nil {
+		if len(t.candidates) >= maxCandidateCount {
+			return nil
+		}
+		c = &candidate{Cell: Cell{Drone: drone}, retryTime: now}
+		t.candidates = append(t.candidates, c)
+	}
+	c.channel, c.updateTime = channel, now
+	return c
+}
+
+func (t *candidateTable) recordCell(cell *Cell, reachableCount int, now time.Duration) {
+	if channel := t.radio.findChannel(cell.Channel); channel != nil && cell.Drone.IsDrone() {
+		if c := t.updateCandidate(cell.Drone, channel, now); c != nil {
+			c.Cell, c.reachableCount = *cell, reachableCount
+		}
+	}
+}
+
+func (t *candidateTable) recordSignal(c *candidate, signalDBm float64, now time.Duration) {
+	snrDB, weight := signalDBm-getNoiseDBm(c.channel), signalWeight
+	if !c.isHeard || now-c.heardTime > predictionHorizon {
+		weight, c.hasExcessLoss = 1, false
+	}
+	c.snrDB, c.isHeard, c.heardTime = c.snrDB+weight*(snrDB-c.snrDB), true, now
+	if own := t.getMotion(); own.Valid && c.Motion.Valid {
+		lossDB := predictSNR(c.channel, getSeparation(own, &c.Motion, now)) - snrDB
+		t.lossSampleCount++
+		t.commonLossDB += max(commonLossWeight, 1/float64(t.lossSampleCount)) * (lossDB - t.commonLossDB)
+		if !c.hasExcessLoss {
+			c.excessLossDB, c.hasExcessLoss = t.commonLossDB, true
+		}
+		c.excessLossDB += signalWeight * (lossDB - c.excessLossDB)
+	}
+}
+
+func (c *candidate) recordFailure(now time.Duration) {
+	c.retryTime = now + minRetryDelay<<min(c.failureCount, 4)
+	c.failureCount++
+}
+
+// removeExpired keeps current, which may be nil.
+func (t *candidateTable) removeExpired(current *candidate, now time.Duration) {
+	t.candidates = slices.DeleteFunc(t.candidates, func(c *candidate) bool { return c != current && now-c.updateTime > candidateLifetime })
+}
+
+// getNoiseDBm returns the assumed noise in 20 MHz. The 2.4 GHz band has more.
+func getNoiseDBm(channel *radio.ChannelInfo) float64 {
+	if channel.FrequencyMHz < 3000 {
+		return -91
+	}
+	return -94
+}
+
+func getSeparation(a, b *predict.Motion, at time.Duration) float64 {
+	if !a.Valid || !b.Valid {
+		return defaultSeparationM
+	}
+	return a.GetPosition(at).Distance(b.GetPosition(at))
+}
+
+// getSNRAt1M returns the SNR of a drone at full power and at a distance of 1 m, by the free-space formula.
+func getSNRAt1M(channel *radio.ChannelInfo) float64 {
+	return channel.MaxPowerDBm + antennaGainDB - (20*math.Log10(float64(channel.FrequencyMHz)) - 27.55) - getNoiseDBm(channel)
+}
+
+func predictSNR(channel *radio.ChannelInfo, mapDistanceM float64) float64 {
+	return getSNRAt1M(channel) - 10*pathLossExponent*math.Log10(math.Hypot(mapDistanceM, flightHeightM))
+}
+
+// estimateSNR returns the SNR of c at predictionHorizon. reference is the present or latest drone, or nil.
+func (t *candidateTable) estimateSNR(c, reference *candidate, now time.Duration) float64 {
+	own, isMeasured := t.getMotion(), c.isHeard && now-c.heardTime < candidateLifetime
+	switch {
+	case own.Valid && c.Motion.Valid:
+		lossDB := t.commonLossDB
+		if isMeasured && c.hasExcessLoss {
+			lossDB = c.excessLossDB
+		}
+		return predictSNR(c.channel, getSeparation(own, &c.Motion, now+predictionHorizon)) - lossDB
+	case isMeasured:
+		return c.snrDB
+	case reference == nil:
+		return predictSNR(c.channel, defaultSeparationM)
+	}
+	// Without positions the direction is unknown. The estimate is optimistic, so that a weak link leads to a measurement.
+	referenceM := math.Pow(10, (getSNRAt1M(reference.channel)-t.commonLossDB-reference.snrDB)/(10*pathLossExponent))
+	separationM := getSeparation(&reference.Motion, &c.Motion, now)
+	return predictSNR(c.channel, max(math.Abs(separationM-referenceM), 0.6*max(separationM, referenceM))) - t.commonLossDB
+}
+
+// score rates a drone in decibels. 6 dB are about twice the throughput.
+type score struct{ signalDB, loadDB float64 }
+
+func (s score) getTotal() float64 { return s.signalDB - s.loadDB }
+
+// getScore rates c for this handheld, which counts among its clients if isJoined is set.
+func (t *candidateTable) getScore(c, reference *candidate, isJoined bool, now time.Duration) score {
+	clientCount := float64(c.ClientCount)
+	if !isJoined {
+		clientCount++
+	}
+	s := score{
+		signalDB: min(t.estimateSNR(c, reference, now), maxUsefulSNRDB),
+		loadDB:   10 * math.Log10((1+math.Pow(clientCount/halfRateClientCount, 2))/(1-0.009*float64(c.BusyPercent))),
+	}
+	if c.reachableCount > 0 && slices.ContainsFunc(t.candidates, func(other *candidate) bool { return 2*c.reachableCount < other.reachableCount }) {
+		s.signalDB -= islandPenaltyDB
+	}
+	return s
+}
+
+// selectBest returns the best candidate that isEligible admits, or nil.
+func (t *candidateTable) selectBest(reference *candidate, now time.Duration, isEligible func(*candidate) bool) (best *candidate, bestScore score) {
+	for _, c := range t.candidates {
+		if now < c.retryTime || !isEligible(c) {
+			continue
+		}
+		if s := t.getScore(c, reference, false, now); best == nil || s.getTotal() > bestScore.getTotal() {
+			best, bestScore = c, s
+		}
+	}
+	return best, bestScore
+}

@@ -1,0 +1,119 @@
+// Package access decides on which channel each drone serves handhelds, and which drone each handheld uses.
+//
+// A handheld has one radio, so it has a link to one drone at a time. Server runs a drone's access radio and
+// describes its cell. Roamer runs a handheld's radio: it scans, joins a drone, and hands over to a better one.
+// Both are state machines that reach the hardware only through radio.Device. docs/access.md describes the protocol.
+package access
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/base/wire"
+	"github.com/vuhara/swarmnet/internal/net/predict"
+	"github.com/vuhara/swarmnet/internal/net/radio"
+)
+
+const (
+	// maxNeighborCount bounds the neighboring cells in an Advertisement.
+	maxNeighborCount = 10
+	// The resolutions of a neighbor's position in metres, and of its velocity in m/s.
+	positionUnit, velocityUnit = 16, 1
+	switchDelayUnit            = 10 * time.Millisecond
+)
+
+// Status is the state of one drone's access radio.
+type Status struct {
+	Channel     uint8 // 0 if the drone serves no handhelds
+	ClientCount uint8
+	BusyPercent uint8 // of the channel, as the drone senses it
+}
+
+// AppendTo encodes s in three bytes.
+func (s Status) AppendTo(buffer wire.Buffer) wire.Buffer {
+	return buffer.Byte(s.Channel).Byte(s.ClientCount).Byte(s.BusyPercent)
+}
+
+// ReadStatus decodes what Status.AppendTo wrote.
+func ReadStatus(reader *wire.Reader) Status {
+	return Status{Channel: reader.Byte(), ClientCount: reader.Byte(), BusyPercent: min(reader.Byte(), 100)}
+}
+
+// Cell is a drone as a handheld may choose it.
+type Cell struct {
+	Drone mesh.NodeID
+	Status
+	Motion predict.Motion
+}
+
+// Advertisement is the part of a drone's beacon from which its handhelds choose their next drone.
+type Advertisement struct {
+	Cell
+	// SwitchDelay is the time until the drone moves to Cell.Channel, if that is not the channel of the beacon.
+	SwitchDelay time.Duration
+	Neighbors   []Cell
+}
+
+// AppendTo encodes a without the drone's own ID and motion, which its beacon has already.
+func (a *Advertisement) AppendTo(buffer wire.Buffer, now time.Duration) wire.Buffer {
+	buffer = a.Status.AppendTo(buffer).Size(int(a.SwitchDelay / switchDelayUnit)).Size(len(a.Neighbors))
+	for index := range a.Neighbors {
+		neighbor := &a.Neighbors[index]
+		hasPosition := a.Motion.Valid && neighbor.Motion.Valid
+		buffer = neighbor.Status.AppendTo(buffer.Node(neighbor.Drone)).Bool(hasPosition)
+		if hasPosition {
+			position := neighbor.Motion.GetPosition(now)
+			velocity := neighbor.Motion.GetPosition(now + predictionHorizon).Sub(position).Scale(1 / predictionHorizon.Seconds())
+			buffer = buffer.Point(position.Sub(a.Motion.Position), positionUnit).Point(velocity, velocityUnit)
+		}
+	}
+	return buffer
+}
+
+// Decode replaces a with what AppendTo wrote on drone, and reuses a.Neighbors.
+func (a *Advertisement) Decode(reader *wire.Reader, drone mesh.NodeID, motion predict.Motion) {
+	a.Cell = Cell{Drone: drone, Status: ReadStatus(reader), Motion: motion}
+	a.SwitchDelay, a.Neighbors = time.Duration(reader.Count(math.MaxUint8))*switchDelayUnit, a.Neighbors[:0]
+	for range reader.Count(maxNeighborCount) {
+		neighbor := Cell{Drone: reader.Node(), Status: ReadStatus(reader), Motion: predict.Motion{Time: motion.Time}}
+		if neighbor.Motion.Valid = reader.Bool(); neighbor.Motion.Valid {
+			neighbor.Motion.Position, neighbor.Motion.Velocity = motion.Position.Add(reader.Point(positionUnit)), reader.Point(velocityUnit)
+		}
+		a.Neighbors = append(a.Neighbors, neighbor)
+	}
+}
+
+// Radio is a node's access radio.
+type Radio struct {
+	Device radio.Device
+	// Channels lists those that the node may use. It is not empty.
+	Channels []radio.ChannelInfo
+	// GetSettings returns the configuration for one of Channels.
+	GetSettings func(channel radio.ChannelInfo) radio.Settings
+}
+
+// findChannel returns the element of r.Channels with number, or nil.
+func (r *Radio) findChannel(number uint8) *radio.ChannelInfo {
+	for index := range r.Channels {
+		if r.Channels[index].Number == int(number) {
+			return &r.Channels[index]
+		}
+	}
+	return nil
+}
+
+func (r *Radio) configureChannel(channel *radio.ChannelInfo) error {
+	return r.Device.Configure(r.GetSettings(*channel))
+}
+
+// Validate returns the error of the first channel whose settings exceed the limits that it lists.
+func (r *Radio) Validate() error {
+	for _, channel := range r.Channels {
+		if power := r.GetSettings(channel).PowerDBm; power > channel.MaxPowerDBm {
+			return fmt.Errorf("the power on channel %d must be at most %g dBm, found %g", channel.Number, channel.MaxPowerDBm, power)
+		}
+	}
+	return nil
+}

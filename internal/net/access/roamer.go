@@ -1,0 +1,283 @@
+package access
+
+import (
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/net/predict"
+	"github.com/vuhara/swarmnet/internal/net/radio"
+)
+
+const (
+	// retuneTime is how long a radio is expected to be deaf after a change of channel.
+	retuneTime = 250 * time.Millisecond
+	// dwellTime is how long a scan listens on one channel. It exceeds the interval of a drone's beacons.
+	dwellTime = 280 * time.Millisecond
+	// A handheld solicits a drone every solicitationInterval, and gives it up after joinTimeout.
+	solicitationInterval, joinTimeout = 60 * time.Millisecond, 400 * time.Millisecond
+	// A drone that has been silent for probeSilence has missed two beacons and is probed. After maxSilence it is given up.
+	probeSilence, maxSilence = 560 * time.Millisecond, 850 * time.Millisecond
+	// leaveTime lets the notice to the old drone leave the radio's queue, which a change of channel discards.
+	leaveTime = 16 * time.Millisecond
+	// reviewInterval is the mean period at which a handheld compares its drone with the others.
+	reviewInterval = time.Second
+	// hysteresisDB is by how much another drone must be better.
+	hysteresisDB = 3.5
+	// A review hands over with a probability that reaches 1 at this further gain. All handhelds of a crowd see the same
+	// outdated loads, so a gain in load must move only a few of them at a time.
+	certainSignalGainDB, certainLoadGainDB = 3, 60
+	// maxPostponement bounds how long a due handover waits for the link to become idle.
+	maxPostponement = 10 * time.Second
+	// maxBlindJoinCount is the number of consecutive failures after which drones that were not heard alternate with a scan.
+	maxBlindJoinCount = 2
+	// maxHandoverTime is for how long a handheld that has lost its link counts as handing over.
+	maxHandoverTime = 2 * time.Second
+)
+
+// Links is the link layer as a Roamer drives it.
+type Links interface {
+	// GetHeardTime returns the time of the latest packet of drone, if its link is up.
+	GetHeardTime(drone mesh.NodeID) (heardTime time.Duration, isUp bool)
+	// SolicitLink asks drone for a handshake.
+	SolicitLink(drone mesh.NodeID)
+	// ProbeLink requests an answer from drone.
+	ProbeLink(drone mesh.NodeID)
+	// IsLinkBusy reports whether urgent or bulk data to drone is unacknowledged.
+	IsLinkBusy(drone mesh.NodeID) bool
+	// AnnounceLeave tells drone that the link will end.
+	AnnounceLeave(drone mesh.NodeID)
+	// CloseLink ends the link and the session with drone.
+	CloseLink(drone mesh.NodeID)
+}
+
+type state uint8
+
+const (
+	stateScanning state = iota // listens on one channel until the deadline
+	stateJoining               // solicits the selected drone until the deadline
+	stateLinked                // reviews the selected drone at the deadline
+	stateLeaving               // has told the selected drone, and joins the next one at the deadline
+)
+
+// Roamer runs the access radio of a handheld.
+type Roamer struct {
+	environment *mesh.Environment
+	radio       Radio
+	links       Links
+	table       candidateTable
+
+	state    state
+	deadline time.Duration
+	// selected is the only drone that may have a link, or nil. latest is the last one that had.
+	selected, latest, next *candidate
+
+	channel    *radio.ChannelInfo
+	listenTime time.Duration // from when the radio hears channel
+	scanIndex  int           // in radio.Channels
+
+	failureCount     int           // of joins since the latest link or scan
+	solicitationTime time.Duration // of the next one
+	heardTime        time.Duration // of the latest packet on a working link
+	switchTime       time.Duration // when the selected drone changes its channel, or mesh.Never
+	postponedUntil   time.Duration
+	handoverDueTime  time.Duration // since when a handover is due, or mesh.Never
+}
+
+// NewRoamer turns the radio on. The scan starts on a random channel, so that handhelds that start together
+// spread over all drones, and continues with the channels of the first drones, which a small swarm has too.
+func NewRoamer(environment *mesh.Environment, accessRadio Radio, links Links, getMotion func() *predict.Motion) (*Roamer, error) {
+	now := environment.Clock.Now()
+	r := &Roamer{
+		environment: environment, radio: accessRadio, links: links, deadline: now + dwellTime,
+		listenTime: now, scanIndex: -1, switchTime: mesh.Never, handoverDueTime: mesh.Never, postponedUntil: now,
+	}
+	r.table = candidateTable{radio: &r.radio, getMotion: getMotion}
+	r.channel = &r.radio.Channels[environment.Random.IntN(len(r.radio.Channels))]
+	return r, r.radio.configureChannel(r.channel)
+}
+
+// IsSelected reports whether the handheld may have a link to drone.
+func (r *Roamer) IsSelected(drone mesh.NodeID) bool {
+	return r.selected != nil && r.selected.Drone == drone
+}
+
+// ObserveBeacon takes the signal level of a beacon, which may be unauthenticated.
+func (r *Roamer) ObserveBeacon(drone mesh.NodeID, signalDBm float64) {
+	now, channel := r.environment.Clock.Now(), r.channel
+	if r.IsSelected(drone) {
+		channel = r.selected.channel // which it may have announced
+	}
+	if c := r.table.updateCandidate(drone, channel, now); c != nil {
+		r.table.recordSignal(c, signalDBm, now)
+	}
+}
+
+// HandleAdvertisement takes an authenticated beacon of a drone that reaches reachableCount drones.
+func (r *Roamer) HandleAdvertisement(advertisement *Advertisement, reachableCount int) {
+	now := r.environment.Clock.Now()
+	r.table.recordCell(&advertisement.Cell, reachableCount, now)
+	for index := range advertisement.Neighbors {
+		r.table.recordCell(&advertisement.Neighbors[index], reachableCount, now)
+	}
+	if r.IsSelected(advertisement.Drone) && r.selected.channel != r.channel {
+		r.switchTime = now + advertisement.SwitchDelay
+	}
+}
+
+// PostponeHandover keeps a working link for duration, or until a handover has been due for maxPostponement.
+func (r *Roamer) PostponeHandover(duration time.Duration) {
+	r.postponedUntil = max(r.postponedUntil, r.environment.Clock.Now()+duration)
+}
+
+// IsHandingOver reports whether the handheld has recently lost or left its drone, and expects another link soon.
+func (r *Roamer) IsHandingOver() bool {
+	if r.latest == nil || r.environment.Clock.Now()-r.heardTime >= maxHandoverTime {
+		return false
+	}
+	if r.state != stateLinked {
+		return true
+	}
+	_, isUp := r.links.GetHeardTime(r.selected.Drone)
+	return !isUp
+}
+
+// Tick runs the timers.
+func (r *Roamer) Tick() {
+	now := r.environment.Clock.Now()
+	switch {
+	case r.state == stateLinked:
+		r.superviseLink(now)
+	case r.state == stateJoining:
+		r.advanceJoin(now)
+	case now < r.deadline:
+	case r.state == stateLeaving:
+		r.startJoin(r.next, now)
+	default:
+		r.failureCount = 0
+		r.findDrone(now)
+	}
+	switch r.state {
+	case stateLinked:
+		r.environment.WakeBy(r.switchTime)
+	case stateJoining:
+		r.environment.WakeBy(r.solicitationTime)
+	default:
+		r.environment.WakeBy(r.deadline)
+	}
+}
+
+func (r *Roamer) selectDrone(c *candidate) {
+	previous := r.selected
+	r.selected, r.switchTime, r.handoverDueTime = c, mesh.Never, mesh.Never
+	if previous != nil && previous != c {
+		r.links.CloseLink(previous.Drone)
+	}
+}
+
+func (r *Roamer) changeChannel(channel *radio.ChannelInfo, now time.Duration) {
+	if channel == r.channel {
+		return
+	}
+	r.channel, r.listenTime = channel, now+retuneTime
+	if err := r.radio.configureChannel(channel); err != nil {
+		r.environment.Logger.Error("cannot change the access channel", "channel", channel.Number, "error", err)
+	}
+}
+
+// findDrone joins the best known drone, or else scans the next channel.
+func (r *Roamer) findDrone(now time.Duration) {
+	r.table.removeExpired(nil, now)
+	best, _ := r.table.selectBest(r.latest, now, func(c *candidate) bool {
+		if c.isHeard && c.heardTime >= max(r.listenTime, now-maxSilence) {
+			return r.failureCount < 2*maxBlindJoinCount
+		}
+		return r.failureCount < maxBlindJoinCount && r.table.estimateSNR(c, r.latest, now) >= minUsableSNRDB
+	})
+	if best != nil {
+		r.startJoin(best, now)
+		return
+	}
+	r.environment.Counters["access_scanned_channels"]++
+	r.state = stateScanning
+	r.selectDrone(nil)
+	r.scanIndex = (r.scanIndex + 1) % len(r.radio.Channels)
+	r.changeChannel(&r.radio.Channels[r.scanIndex], now)
+	r.deadline = max(now, r.listenTime) + dwellTime
+}
+
+func (r *Roamer) startJoin(c *candidate, now time.Duration) {
+	r.state = stateJoining
+	r.selectDrone(c)
+	r.changeChannel(c.channel, now)
+	r.solicitationTime = max(now, r.listenTime)
+	r.deadline = r.solicitationTime + joinTimeout
+	r.advanceJoin(now)
+}
+
+func (r *Roamer) advanceJoin(now time.Duration) {
+	heardTime, isUp := r.links.GetHeardTime(r.selected.Drone)
+	switch {
+	case isUp && heardTime >= r.deadline-joinTimeout:
+		r.state, r.latest, r.heardTime = stateLinked, r.selected, heardTime
+		r.failureCount, r.selected.failureCount, r.scanIndex = 0, 0, -1
+		r.deadline = now + time.Duration(r.environment.Random.Float64()*float64(reviewInterval))
+	case now >= r.deadline:
+		r.environment.Counters["access_join_failures"]++
+		r.selected.recordFailure(now)
+		r.failureCount++
+		r.findDrone(now)
+	case now >= r.solicitationTime:
+		r.solicitationTime = now + solicitationInterval
+		r.links.SolicitLink(r.selected.Drone)
+	}
+}
+
+func (r *Roamer) superviseLink(now time.Duration) {
+	if now >= r.switchTime {
+		r.switchTime, r.heardTime = mesh.Never, now+retuneTime
+		r.changeChannel(r.selected.channel, now)
+	}
+	heardTime, isUp := r.links.GetHeardTime(r.selected.Drone)
+	if isUp {
+		r.heardTime = max(r.heardTime, heardTime)
+	}
+	switch silence := now - r.heardTime; {
+	case silence >= maxSilence:
+		r.environment.Counters["access_drones_lost"]++
+		r.selected.recordFailure(now)
+		r.findDrone(now)
+	case silence >= probeSilence:
+		r.links.ProbeLink(r.selected.Drone)
+	case now >= r.deadline && isUp:
+		r.reviewDrone(now)
+	}
+}
+
+// reviewDrone starts a handover if another drone is better and the link is idle.
+func (r *Roamer) reviewDrone(now time.Duration) {
+	isBusy := now < r.postponedUntil || r.links.IsLinkBusy(r.selected.Drone)
+	if r.handoverDueTime != mesh.Never && isBusy && now-r.handoverDueTime < maxPostponement {
+		return
+	}
+	wasDue := r.handoverDueTime != mesh.Never
+	r.handoverDueTime = mesh.Never
+	r.deadline = now + time.Duration((0.5+r.environment.Random.Float64())*float64(reviewInterval))
+	r.table.removeExpired(r.selected, now)
+	best, bestScore := r.table.selectBest(r.selected, now, func(c *candidate) bool { return c != r.selected })
+	if best == nil {
+		return
+	}
+	present := r.table.getScore(r.selected, r.selected, true, now)
+	gainDB := bestScore.getTotal() - present.getTotal() - hysteresisDB
+	signalGainDB := min(bestScore.signalDB-present.signalDB-hysteresisDB, gainDB)
+	switch {
+	case gainDB <= 0:
+	case !wasDue && r.environment.Random.Float64() >= max(signalGainDB/certainSignalGainDB, gainDB/certainLoadGainDB):
+	case !wasDue && isBusy:
+		r.handoverDueTime, r.deadline = now, now
+	default:
+		r.environment.Counters["access_handovers"]++
+		r.state, r.next, r.deadline = stateLeaving, best, now+leaveTime
+		r.links.AnnounceLeave(r.selected.Drone)
+	}
+}

@@ -1,0 +1,156 @@
+package route
+
+import (
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/base/wire"
+	"github.com/vuhara/swarmnet/internal/net/access"
+	"github.com/vuhara/swarmnet/internal/net/link"
+	"github.com/vuhara/swarmnet/internal/net/predict"
+)
+
+// accessControl joins package access to the links and the beacons. Without an access radio to configure, it has
+// neither a server nor a roamer, and a handheld has a link to every drone that it hears.
+type accessControl struct {
+	neighbors *neighborTable
+	server    *access.Server // of a drone
+	roamer    *access.Roamer // of a handheld
+
+	advertisement access.Advertisement // the latest that a handheld has received
+	departed      []mesh.NodeID        // the handhelds whose links the next Tick closes
+}
+
+func newAccessControl(config Config, neighbors *neighborTable) (a *accessControl, err error) {
+	a = &accessControl{neighbors: neighbors}
+	switch {
+	case config.AccessRadio == nil:
+	case config.Environment.Self.ID.IsDrone():
+		a.server, err = access.NewServer(config.Environment, *config.AccessRadio, a)
+	default:
+		a.roamer, err = access.NewRoamer(config.Environment, *config.AccessRadio, a, a.GetMotion)
+		config.Link.SetSelector(a.roamer)
+	}
+	return a, err
+}
+
+func (a *accessControl) runTimers() {
+	for _, id := range a.departed {
+		a.CloseLink(id)
+	}
+	a.departed = a.departed[:0]
+	if a.server != nil {
+		a.server.Tick()
+	} else if a.roamer != nil {
+		a.roamer.Tick()
+	}
+}
+
+// accessMarker starts a beacon that has an access part after its motion. A motion starts with 0 or 1.
+const accessMarker = 2
+
+// appendBeacon appends the node's motion, and then a drone's access status for other drones or its advertisement for handhelds.
+func (a *accessControl) appendBeacon(buffer wire.Buffer, radioInterface link.Interface, now time.Duration) wire.Buffer {
+	if a.server == nil {
+		return appendMotion(buffer, a.GetMotion())
+	}
+	buffer = appendMotion(buffer.Byte(accessMarker), a.GetMotion())
+	if radioInterface == link.InterfaceMesh {
+		return a.server.GetStatus().AppendTo(buffer)
+	}
+	advertisement := a.server.GetAdvertisement()
+	return advertisement.AppendTo(buffer, now)
+}
+
+// readBeacon reads what appendBeacon wrote, and returns the motion.
+func (a *accessControl) readBeacon(reader *wire.Reader, n *neighbor, now time.Duration) predict.Motion {
+	afterMarker := *reader
+	hasAccessPart := afterMarker.Byte() == accessMarker
+	if hasAccessPart {
+		*reader = afterMarker
+	}
+	motion := readMotion(reader, now)
+	switch {
+	case !hasAccessPart:
+	case a.neighbors.environment.Self.ID.IsDrone():
+		n.accessStatus = access.ReadStatus(reader)
+	default:
+		a.advertisement.Decode(reader, n.id, motion)
+		if reader.Err() == nil && a.roamer != nil {
+			a.roamer.HandleAdvertisement(&a.advertisement, n.reachableCount)
+		}
+	}
+	return motion
+}
+
+func (a *accessControl) handleLinkUp() {
+	if a.roamer != nil {
+		a.neighbors.layer.RefreshBeacon(link.InterfaceAccess) // it names the new anchor
+	}
+}
+
+func (a *accessControl) handleLeave(handheld mesh.NodeID) {
+	if handheld.IsHandheld() {
+		a.departed = append(a.departed, handheld)
+	}
+}
+
+// GetMotion implements access.Neighborhood.
+func (a *accessControl) GetMotion() *predict.Motion {
+	return a.neighbors.locator.getMotion(a.neighbors.environment.Clock.Now())
+}
+
+// CountClients implements access.Neighborhood.
+func (a *accessControl) CountClients() int { return len(a.neighbors.getHandhelds()) }
+
+// AppendCells implements access.Neighborhood.
+func (a *accessControl) AppendCells(cells []access.Cell) []access.Cell {
+	for _, n := range a.neighbors.drones {
+		cells = append(cells, access.Cell{Drone: n.id, Status: n.accessStatus, Motion: n.motion})
+	}
+	return cells
+}
+
+// GetHeardTime implements access.Links.
+func (a *accessControl) GetHeardTime(drone mesh.NodeID) (heardTime time.Duration, isUp bool) {
+	if up := a.neighbors.layer.GetNeighbor(drone); up != nil {
+		return up.GetHeardTime(), true
+	}
+	return 0, false
+}
+
+// SolicitLink implements access.Links.
+func (a *accessControl) SolicitLink(drone mesh.NodeID) { a.neighbors.layer.SolicitLink(drone) }
+
+// ProbeLink implements access.Links.
+func (a *accessControl) ProbeLink(drone mesh.NodeID) {
+	a.neighbors.MonitorNeighbor(mesh.Peer{ID: drone}, 0)
+}
+
+// IsLinkBusy implements access.Links.
+func (a *accessControl) IsLinkBusy(drone mesh.NodeID) bool {
+	up := a.neighbors.layer.GetNeighbor(drone)
+	return up != nil && (up.HasUnacknowledged(mesh.ClassUrgent, mesh.Never) || up.HasUnacknowledged(mesh.ClassBulk, mesh.Never))
+}
+
+// AnnounceLeave implements access.Links.
+func (a *accessControl) AnnounceLeave(drone mesh.NodeID) {
+	if up := a.neighbors.layer.GetNeighbor(drone); up != nil {
+		a.neighbors.layer.Send(up, mesh.ClassUrgent, []byte{kindLeave}, nil)
+	}
+}
+
+// CloseLink implements access.Links.
+func (a *accessControl) CloseLink(id mesh.NodeID) { a.neighbors.layer.CloseLink(id) }
+
+// PostponeHandover implements mesh.Network.
+func (r *Router) PostponeHandover(duration time.Duration) {
+	if r.access.roamer != nil {
+		r.access.roamer.PostponeHandover(duration)
+	}
+}
+
+// IsHandingOver implements mesh.Network.
+func (r *Router) IsHandingOver() bool {
+	return r.access.roamer != nil && r.access.roamer.IsHandingOver()
+}

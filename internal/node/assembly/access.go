@@ -1,0 +1,51 @@
+package assembly
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/net/access"
+	"github.com/vuhara/swarmnet/internal/net/radio"
+)
+
+// accessCoverageClass covers 2,700 m, about the range of the slowest rate.
+const accessCoverageClass = 6
+
+// newAccessRadio returns the access radio among devices, or nil if there is none.
+func newAccessRadio(self mesh.NodeID, devices []radio.Device, tuning WiFiTuning) (*access.Radio, error) {
+	index := slices.IndexFunc(devices, func(device radio.Device) bool { return device.GetRole() == radio.RoleAccess })
+	if index < 0 {
+		return nil, nil
+	}
+	key, overrides := "access", tuning.Access
+	if self.IsHandheld() {
+		key, overrides = "handheld", tuning.Handheld
+		overrides.Channel = cmp.Or(overrides.Channel, tuning.Access.Channel)
+		// Handhelds do not hear each other, so RTS and CTS protect all their unicasts.
+		overrides.RTSThresholdBytes = cmp.Or(overrides.RTSThresholdBytes, 1)
+	}
+	accessRadio := &access.Radio{Device: devices[index], Channels: devices[index].ListChannels(), GetSettings: overrides.getAccessSettings}
+	if overrides.Channel != 0 {
+		accessRadio.Channels = slices.DeleteFunc(accessRadio.Channels, func(channel radio.ChannelInfo) bool { return channel.Number != overrides.Channel })
+	}
+	if len(accessRadio.Channels) == 0 {
+		return nil, fmt.Errorf("tuning.wifi.%s: this radio has no channel %d", key, overrides.Channel)
+	}
+	if err := accessRadio.Validate(); err != nil {
+		return nil, fmt.Errorf("tuning.wifi.%s: %w", key, err)
+	}
+	return accessRadio, nil
+}
+
+func (t DeviceTuning) getAccessSettings(channel radio.ChannelInfo) radio.Settings {
+	settings := radio.Settings{
+		Channel: channel.Number, WidthMHz: cmp.Or(t.WidthMHz, 20), PowerDBm: cmp.Or(t.PowerDBm, channel.MaxPowerDBm), MinSignalDBm: t.MinSignalDBm,
+		CoverageClass: cmp.Or(t.CoverageClass, accessCoverageClass), RTSThresholdBytes: t.RTSThresholdBytes, RateMask: t.RateMask,
+	}
+	if t.MinWindowSlots != 0 {
+		settings.Windows[radio.CategoryBestEffort] = radio.ContentionWindow{Min: t.MinWindowSlots, Max: max(t.MinWindowSlots, maxWindowSlots)}
+	}
+	return settings
+}
