@@ -48,6 +48,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Scans are identified by content](scan-identity.md)
 - [No single processor is trusted](untrusted-processors.md)
 - [Corrections are items in custody](correction-custody.md)
+- [Corrections, tombstones, callsigns and retention on real processes](check-of-corrections-and-retention.md)
 
 ## Network
 
