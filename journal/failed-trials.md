@@ -55,3 +55,8 @@ The sender now looks for the latest message that the recipient lacks. Three thin
 
 The [holder sets](holder-sets.md) let the remaining holder choose its partner. If its only neighbor was the draining drone, it chose through that relay, and could choose a second such leaf. The landing then cut both copies off.
 A leaf cannot know who else is one, and a refusal by leaves would never end the drain of a star. So the leaf says that it is stranded, and the draining drone tries each other neighbor once as the primary. That changes only assignments, which permit no deletion.
+
+## Trials after the fixes
+
+At e583cc3c, `swarmnet simulate --seed 20025000 --seeds 10000` has no violation, with 385,214 successful jobs and 2,089,191 acknowledged messages. It ran in parts of 500 seeds.
+The 5,000 seeds before those ran while the fixes were made, and gave 20020081 and 20022744. That is one new cause in 2,500 trials, so 10,000 clean ones do not show that none is left.
