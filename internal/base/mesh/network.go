@@ -21,6 +21,9 @@ const (
 	// ClassMessage, so no backlog of messages, bulk or background data excludes it. It keeps 1/8 against a standing
 	// queue of ClassUrgent.
 	ClassRepair
+	// ClassDeferred is ClassMessage, with which it shares its queue, for datagrams that nobody awaits. On a contended
+	// access channel it waits for up to half a second for another frame to its neighbor.
+	ClassDeferred
 	ClassCount
 )
 
@@ -75,6 +78,8 @@ type Link struct {
 	RoundTrip time.Duration
 	// QueueDelay is how long a ClassMessage datagram would wait now for its first transmission.
 	QueueDelay time.Duration
+	// Hold is the part of QueueDelay in which the datagram waits to share a frame. It is 0 unless the channel is contended.
+	Hold time.Duration
 	// Timeout bounds the time from sending a ClassUrgent datagram to the neighbor's immediate answer,
 	// with retransmissions and either end's usual processor delay. Add QueueDelay for other classes.
 	Timeout time.Duration

@@ -126,13 +126,3 @@ func (e *rateEstimator) addSample(now time.Duration, s rateSample) {
 	}
 	e.setCapacity(now, capacity*math.Pow(target/capacity, weight))
 }
-
-// addChannelSample takes a queued sample of a link with carrier sense, to which the channel was available for freeShare
-// of the span. The rate stays at the capacity: carrier sense divides the channel, the window bounds the queue, and
-// senders that do not sense each other change the link's share faster than a rate could follow. See journal/shared-air.md.
-func (e *rateEstimator) addChannelSample(now time.Duration, s rateSample, freeShare float64) {
-	capacity, span := e.getCapacity(now), s.span.Seconds()
-	measured := (s.servedRate*span + capacity*capacityMemory.Seconds()) / (freeShare*span + capacityMemory.Seconds())
-	e.setCapacity(now, min(measured, max(capacity, e.hint)))
-	e.resetRate(now)
-}

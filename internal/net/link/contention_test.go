@@ -129,26 +129,6 @@ func checkSharedChannel(t *testing.T, seed uint64) {
 	}
 }
 
-func TestMessagesShareFramesOnASharedChannelWithLateAcknowledgements(t *testing.T) {
-	const messageCount = 500
-	f := newConnectedFixture(t, fixtureOptions{droneCount: 2, hasSurvey: true, radioKeys: "delay_ms: 50"})
-	f.run(time.Second)
-	frameCount := 0
-	f.filter = func(destination mesh.NodeID, packet radio.Packet) bool {
-		if destination == d(1) && packet.Data[0] == packetData {
-			frameCount++
-		}
-		return true
-	}
-	for number := range messageCount {
-		f.getNode(d(0)).sendTo(d(1), mesh.ClassMessage, makeNumberedDatagram(number, 100))
-		f.run(10 * millisecond)
-	}
-	f.run(300 * millisecond)
-	assert.Len(t, f.getNode(d(1)).received, messageCount)
-	assert.Less(t, frameCount, messageCount/4)
-}
-
 func TestFlowRegainsItsRateAsSoonAsOtherSendersLeaveTheChannel(t *testing.T) {
 	const freeShare, observation = 0.03, 200 * millisecond
 	f := newConnectedFixture(t, fixtureOptions{droneCount: 2, hasSurvey: true})

@@ -49,7 +49,9 @@ type fixture struct {
 	counters mesh.Counters
 	nodes    []*testNode
 	// otherBusyTime is the time for which the surveys report other senders.
-	otherBusyTime time.Duration
+	otherBusyTime  time.Duration
+	otherBusyShare float64 // of each tick
+	observeSend    func(source mesh.NodeID, destination radio.Address, data []byte, marking radio.Marking)
 	// filter sees each packet on arrival and returns false to drop it.
 	filter func(destination mesh.NodeID, packet radio.Packet) bool
 }
@@ -134,6 +136,7 @@ func (f *fixture) getNode(id mesh.NodeID) *testNode {
 
 func (f *fixture) runTick() {
 	f.now += mesh.TickInterval
+	f.otherBusyTime += time.Duration(f.otherBusyShare * float64(mesh.TickInterval))
 	if f.air != nil {
 		f.air.transmitFrames()
 	}
@@ -178,6 +181,9 @@ type testRadio struct{ node *testNode }
 func (r testRadio) Send(destination radio.Address, data []byte, marking radio.Marking) {
 	if len(data) > radio.MTU {
 		r.node.fixture.Fatalf("packet of %d bytes exceeds the MTU", len(data))
+	}
+	if observe := r.node.fixture.observeSend; observe != nil {
+		observe(r.node.self, destination, data, marking)
 	}
 	r.node.port.Send(destination, data, marking)
 }

@@ -27,6 +27,7 @@ type radioInterface struct {
 	local           *localNode
 	kind            Interface
 	hasCarrierSense bool // as a channel survey shows
+	contention      contentionMeter
 
 	estimator        rateEstimator
 	sampler          radioSampler
@@ -116,10 +117,9 @@ func (r *radioInterface) recordLinkCapacity(rate float64) {
 }
 
 // getStartRate returns the highest rate at which a link may start. On a narrow radio,
-// a new flow meets the contention that the previous one has just measured. With a survey, it
-// waits for an idle channel instead.
+// a new flow meets the contention that the previous one has just measured.
 func (r *radioInterface) getStartRate() float64 {
-	if r.queuedLinkRate == 0 || r.hasCarrierSense || !r.isNarrow() {
+	if r.queuedLinkRate == 0 || !r.isNarrow() {
 		return unlimitedGrant
 	}
 	return r.queuedLinkRate * math.Exp2(float64(r.local.now-r.queuedLinkTime)/float64(2*capacityMemory))

@@ -199,16 +199,14 @@ func (l *Layer) Send(to *Neighbor, class mesh.Class, header, payload []byte) boo
 	if !to.isUp || length > MaxDatagramBytes {
 		return false
 	}
-	q := &to.queues[class]
+	q := &to.queues[getQueueClass(class)]
 	// One retransmission on the previous hop releases a round trip's worth of datagrams at once.
 	pathBytes := int(to.GetBytesPerSecond() * to.roundTrip.getBase().Seconds())
 	if !q.hasCapacity(class, length, min(4*pathBytes, 2*queueLimitBytes[mesh.ClassBulk])) {
 		l.countEvent("link_queue_full")
 		return false
 	}
-	if q.head == nil {
-		to.serveBy(l.now)
-	}
+	to.transport.recordDatagram(class)
 	l.recordData(class)
 	d := newDatagram(class, header, payload)
 	d.queueTime = l.now
@@ -221,7 +219,7 @@ func (l *Layer) Send(to *Neighbor, class mesh.Class, header, payload []byte) boo
 func (l *Layer) SendRedundantly(to *Neighbor, class mesh.Class, header, payload []byte) bool {
 	isQueued := l.Send(to, class, header, payload)
 	if isQueued {
-		to.queues[class].tail.isRedundant = true
+		to.queues[getQueueClass(class)].tail.isRedundant = true
 	}
 	return isQueued
 }

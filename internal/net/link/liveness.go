@@ -21,10 +21,10 @@ const (
 	// lossMargin covers a loss estimate that is noisy, and lags behind a fading link.
 	lossMargin                            = 0.1
 	maxLossProbeCount, maxLossBeaconCount = 60, 16
-	// The bounds on how long a radio with carrier sense may defer and retry one frame. The radio learns the
+	// The bound on how long a radio with carrier sense may defer and retry one frame. The radio learns the
 	// delay from answers that come after a link has seemed stalled.
-	minChannelAccessDelay, maxChannelAccessDelay = 50 * time.Millisecond, 150 * time.Millisecond
-	accessDelayHalfLife                          = 10 * time.Second
+	maxChannelAccessDelay = 150 * time.Millisecond
+	accessDelayHalfLife   = 10 * time.Second
 	// maxCleanLoss is the loss up to which two missed beacons are worth a probe.
 	maxCleanLoss = 0.04
 	// oneWayTimeout is how long a neighbor that is heard may leave all probes unanswered.
@@ -62,8 +62,8 @@ func newFailureDetector(p *path) failureDetector {
 	return failureDetector{path: p, resumeTime: p.local.now}
 }
 
-// IsStalled reports that several consecutive probes are unanswered, so that a break is likely.
-func (d *failureDetector) IsStalled() bool {
+// hasSilentProbes reports that several consecutive probes are unanswered, so that a break is likely.
+func (d *failureDetector) hasSilentProbes() bool {
 	return d.silentProbeCount >= stallProbeCount && d.local.now-d.seriesTime >= d.getTolerance()
 }
 
@@ -83,11 +83,7 @@ func (d *failureDetector) getExpiryTime() time.Duration {
 func (d *failureDetector) getRequiredProbeCount() int {
 	delivery := 1 - d.getAssumedLoss() - min(d.loss, lossMargin)
 	lossCount := min(math.Log(falseBreakProbability)/math.Log(1-delivery*delivery), maxLossProbeCount)
-	count := max(d.local.tuning.BreakProbeCount, int(lossCount)+1)
-	if d.survey.ID != 0 {
-		return count / 2 // 802.11 retries each for about 25 ms, while the radio's other links wait
-	}
-	return count
+	return max(d.local.tuning.BreakProbeCount, int(lossCount)+1)
 }
 
 // scheduleProbe sends the required probes quickly, but no more than five in a long round trip, and backs off after them.
@@ -118,8 +114,8 @@ func (d *failureDetector) getBreakTolerance() time.Duration {
 	return max(d.getTolerance(), min(2*busyDelay+grantTime, 2*maxSpike))
 }
 
-// isBroken reports that the answer to the last required probe is overdue.
-func (d *failureDetector) isBroken() bool {
+// hasFailedProbes reports that the answer to the last required probe is overdue.
+func (d *failureDetector) hasFailedProbes() bool {
 	elapsed, requiredCount := d.local.now-d.seriesTime-2*d.getBreakTolerance(), d.getRequiredProbeCount()
 	isSilent := d.silentProbeCount >= requiredCount && d.local.now >= d.probeTime && elapsed >= 0
 	return isSilent || d.probeCount >= 2*requiredCount && elapsed >= oneWayTimeout

@@ -8,6 +8,9 @@ import (
 	"github.com/vuhara/swarmnet/internal/net/radio"
 )
 
+// timeoutAttemptCount is the number of transmissions that mesh.Link.Timeout allows for.
+const timeoutAttemptCount = 4
+
 // Neighbor is the link to one node. It is retained across breaks and across restarts of that node. It joins
 // the measurements, the failure detector and the scheduler to the current session.
 type Neighbor struct {
@@ -17,6 +20,8 @@ type Neighbor struct {
 	path
 	failureDetector
 	scheduler
+	transport transport
+	isShared  bool // the radio gives a channel survey, so transport is a burstTransport
 
 	dueTime time.Duration // of the next transmitDuePackets; mesh.Never unless listed in localNode.active
 	isUp    bool
@@ -38,7 +43,7 @@ type Neighbor struct {
 func newNeighbor(l *localNode, id mesh.NodeID, r *radioInterface) *Neighbor {
 	n := &Neighbor{Peer: mesh.Peer{ID: id}, dueTime: mesh.Never, path: newPath(l, r)}
 	n.failureDetector, n.scheduler = newFailureDetector(&n.path), newScheduler(&n.path, &n.failureDetector)
-	n.incoming.neighbor, n.outgoing.neighbor = n, n
+	n.incoming.neighbor, n.outgoing.neighbor, n.transport = n, n, pacedTransport{n}
 	return n
 }
 
@@ -56,48 +61,17 @@ func (n *Neighbor) serveBy(deadline time.Duration) {
 
 // Describe returns the measurements of the link, without Position and Status.
 func (n *Neighbor) Describe(now time.Duration) mesh.Link {
-	const timeoutAttemptCount = 4
-	rate, silence := n.GetBytesPerSecond(), now-n.heardTime
-	grant := min(n.radio.getGrant(&n.outgoing), n.getRemoteGrant())
-	queueDelay := max(0, n.pace.getDelay(now), n.radio.airtime.getDelay(now)) +
-		getAirtime(float64(n.GetBacklog(mesh.ClassUrgent)+n.getMessageBacklog()), max(rate, minRate))
-	return mesh.Link{
-		Peer: n.Peer, Silence: silence, Loss: n.loss, UpTime: n.upTime, AnsweredTime: n.answeredTime,
-		BytesPerSecond: rate, GrantedBytesPerSecond: min(rate, grant*(1-n.loss)*payloadShare),
-		RadioBytesPerSecond: max(n.radio.getCapacity(), n.radio.trialRate) * payloadShare,
-		RoundTrip:           n.roundTrip.getMean(), QueueDelay: queueDelay,
-		Timeout:        timeoutAttemptCount*n.getRetransmissionTimeout() + 2*n.getSpike(),
-		HasNoTransfers: now >= n.radio.transferExpiryTime,
-		IsBusy:         n.isRadioSaturated() || queueDelay+n.excessDelay-n.roundTrip.getJitter() > busyDelay || n.lag > busyDelay || n.stall > maxSpike,
-		IsSuspect:      n.IsStalled() || silence > n.beaconInterval*13/4+n.getStall(),
+	description := mesh.Link{
+		Peer: n.Peer, Silence: now - n.heardTime, UpTime: n.upTime, AnsweredTime: n.answeredTime, HasNoTransfers: now >= n.radio.transferExpiryTime,
 	}
+	n.transport.describeLink(now, &description)
+	return description
 }
 
 // recordPacket accounts for an authenticated packet that is not a replay, and was sent at timestamp.
 func (n *Neighbor) recordPacket(packet *radio.Packet, timestamp uint16) {
-	now, r := n.local.now, n.radio
-	offset := encodeTimestamp(now) - timestamp
-	if n.baseline.sampleTime <= r.rebaseTime {
-		n.baseline = delayBaseline{}
-	}
-	window := baselineWindow
-	if len(r.flows) > 1 {
-		window = contendedBaselineWindow
-	}
-	if !n.local.mayHaveWrappedDelays {
-		n.excessDelay = n.baseline.addSample(now, offset, window)
-		n.roundTrip.observeOffset(now, offset)
-	}
-	if spike := min(n.excessDelay-n.roundTrip.getJitter(), maxSpike); spike > max(r.peakDelay.value, busyDelay/2) {
-		r.peakDelay.addSample(now, spike, peakDelayHalfLife)
-	}
-	airBytes := getAirBytes(packet.Data)
-	if len(r.flows) > 0 {
-		r.sampler.recordDelay(n.heardTime, n.excessDelay, n.roundTrip.getJitter())
-		n.incoming.recordDelay(n.excessDelay)
-		r.sampler.recordDelivery(airBytes, n.loss)
-	}
-	n.heardTime, n.heardRunningTime, n.silentProbeCount = now, n.local.getRunningTime(), 0
+	n.transport.recordArrival(packet, timestamp)
+	n.heardTime, n.heardRunningTime, n.silentProbeCount = n.local.now, n.local.getRunningTime(), 0
 	if packet.HasSignal {
 		n.signalSum += packet.SignalDBm
 		n.signalCount++

@@ -35,9 +35,9 @@ const (
 // announce, in this order.
 const (
 	flagFloor         = 1 << iota // lowest sequence number that the sender has not abandoned (2)
-	flagAck                       // next expected sequence number (2), echo (2), hold time (1), grant (2), radio delay (1), run count (2), runs
+	flagAck                       // next expected sequence number (2), echo (2), hold time (1 or 3), grant (2), radio delay (1), run count (2), runs
 	flagRate                      // the sender's bulk rate (2) and its estimate of the link's capacity (2)
-	flagSegment                   // acknowledgement delay in milliseconds (1), sequence number (2), frames up to the end
+	flagSegment                   // acknowledgement delay (1), sequence number (2), frames up to the end
 	flagGrantLimited              // no part; the sender would use a larger grant
 	flagEnding                    // no part; the sender's bulk flow will end within a round trip
 	flagAckNow                    // no part; a probe, which requests an acknowledgement without delay
@@ -70,8 +70,34 @@ const timestampUnit = 1 << 17 * time.Nanosecond
 // maxTimestampDifference is half the period of the timestamps. A longer delay appears negative.
 const maxTimestampDifference = math.MaxInt16 * timestampUnit
 
-// maxHoldTime is the hold time of an acknowledgement that gives no round-trip sample.
+// maxHoldTime is the hold time from which the byte of an acknowledgement is followed by the time in two more bytes.
 const maxHoldTime = math.MaxUint8 * timestampUnit
+
+func appendHoldTime(packet []byte, holdTime time.Duration) []byte {
+	if holdTime < maxHoldTime {
+		return append(packet, byte(holdTime/timestampUnit))
+	}
+	return binary.LittleEndian.AppendUint16(append(packet, math.MaxUint8), encodeTimestamp(min(holdTime, maxTimestampDifference)))
+}
+
+func readHoldTime(reader *wire.Reader) time.Duration {
+	if holdTime := time.Duration(reader.Byte()) * timestampUnit; holdTime < maxHoldTime {
+		return holdTime
+	}
+	return time.Duration(readUint16(reader)) * timestampUnit
+}
+
+// The byte of an acknowledgement delay counts milliseconds up to fineAckDelayMS, and steps of coarseAckDelayMS beyond.
+const fineAckDelayMS, coarseAckDelayMS = 128, 8
+
+func encodeAckDelay(delay time.Duration) byte {
+	milliseconds := delay.Milliseconds()
+	return byte(min(milliseconds, fineAckDelayMS+max(0, milliseconds-fineAckDelayMS)/coarseAckDelayMS, math.MaxUint8))
+}
+
+func decodeAckDelay(code byte) time.Duration {
+	return time.Duration(int(code)+max(0, int(code)-fineAckDelayMS)*(coarseAckDelayMS-1)) * time.Millisecond
+}
 
 // rateUnit is the resolution of rates, in bytes per second.
 const rateUnit = 2048
@@ -94,6 +120,11 @@ type acknowledgement struct {
 	// runs holds the lengths of the alternately missing and received ranges of sequence numbers from next.
 	runs      []byte
 	isMissing bool // the range that ends at next, once contains has advanced it
+}
+
+// getEchoTime returns when this node sent the packet whose timestamp a echoes.
+func (a *acknowledgement) getEchoTime(now time.Duration) time.Duration {
+	return (now/timestampUnit - time.Duration(encodeTimestamp(now)-a.echo)) * timestampUnit
 }
 
 // contains reports whether sequence has arrived. It consumes the runs, so its calls must be in ascending order.
@@ -130,7 +161,7 @@ func (b *body) decode(data []byte) bool {
 	}
 	if b.flags&flagAck != 0 {
 		b.ack = acknowledgement{
-			readUint16(reader), readUint16(reader), time.Duration(reader.Byte()) * timestampUnit, readRate(reader),
+			readUint16(reader), readUint16(reader), readHoldTime(reader), readRate(reader),
 			time.Duration(reader.Byte()) * time.Millisecond, reader.Raw(int(readUint16(reader))), false,
 		}
 	}
@@ -138,7 +169,7 @@ func (b *body) decode(data []byte) bool {
 		b.rate, b.capacity = readRate(reader), readRate(reader)
 	}
 	if b.flags&flagSegment != 0 {
-		b.ackDelay, b.sequence, b.frames = time.Duration(reader.Byte())*time.Millisecond, readUint16(reader), reader.Rest()
+		b.ackDelay, b.sequence, b.frames = decodeAckDelay(reader.Byte()), readUint16(reader), reader.Rest()
 	}
 	return reader.Err() == nil
 }
@@ -148,7 +179,7 @@ func (b *body) getClass() mesh.Class {
 	if len(b.frames) < frameHeaderBytes {
 		return mesh.ClassControl
 	}
-	return getFrameClass(binary.LittleEndian.Uint16(b.frames))
+	return getQueueClass(getFrameClass(binary.LittleEndian.Uint16(b.frames)))
 }
 
 func getFrameClass(header uint16) mesh.Class { return mesh.Class(header >> frameClassShift & 7) }

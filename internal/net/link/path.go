@@ -42,7 +42,6 @@ type path struct {
 	excessDelay     time.Duration // of the latest packet
 	roundTrip       roundTripEstimator
 	window          congestionWindow
-	survey          mesh.Channel // as of the latest rate sample
 
 	// As the neighbor's beacons announce them.
 	stall, lag, beaconInterval time.Duration
@@ -91,14 +90,6 @@ func (p *path) GetChannel() mesh.Channel {
 	return mesh.Channel{}
 }
 
-// measureFreeShare returns the share of the time since the previous call in which no other node held the link's channel.
-func (p *path) measureFreeShare() float64 {
-	previous := p.survey
-	p.survey = p.GetChannel()
-	otherTime := p.survey.BusyTime - previous.BusyTime - (p.survey.TransmitTime - previous.TransmitTime)
-	return 1 - min(1, float64(max(0, otherTime))/float64(max(1, p.survey.SampledAt-previous.SampledAt)))
-}
-
 // recordLoss updates the loss estimate with missingCount lost packets followed by the latest one.
 func (p *path) recordLoss(missingCount uint32, weight float64) {
 	hasQueue := p.excessDelay > busyDelay+p.roundTrip.getJitter() || p.radio.getQueueDelay() > 0 ||
@@ -132,11 +123,7 @@ func (p *path) getSpike() time.Duration { return min(p.getStall(), maxSpike) }
 
 // getTolerance returns the longest delay in one direction that does not indicate a break.
 func (p *path) getTolerance() time.Duration {
-	tolerance := max(p.getStall(), p.radio.accessDelay.value)
-	if p.survey.ID != 0 {
-		return max(tolerance, minChannelAccessDelay)
-	}
-	return tolerance
+	return max(p.getStall(), p.radio.accessDelay.value)
 }
 
 // getRetransmissionTimeout returns the time after a packet's departure at which an immediate answer is overdue.
@@ -145,13 +132,9 @@ func (p *path) getRetransmissionTimeout() time.Duration {
 	return max(p.roundTrip.getTimeout(), radioTimeout, p.getQueueTimeout())
 }
 
-// getContentionMargin returns how much longer a late answer is awaited on a shared channel, where it is
-// more often deferred than lost. Without a survey, late answers together with a recent queue reveal such a
-// channel, on which the answers to further probes would fill the neighbor's queue.
+// getContentionMargin returns how much longer a late answer is awaited on a shared channel without a survey, which
+// late answers together with a recent queue reveal. The answers to further probes would fill the neighbor's queue.
 func (p *path) getContentionMargin() time.Duration {
-	if p.survey.ID != 0 {
-		return max(busyDelay, p.radio.accessDelay.value)
-	}
 	if margin := min(p.radio.accessDelay.value, p.radio.peakDelay.value); margin > busyDelay {
 		return margin
 	}

@@ -20,7 +20,7 @@ func (n *Neighbor) Monitor(maxSilence time.Duration) mesh.Liveness {
 // probeSilence probes a clean link that has missed two beacons, and returns when it must be called again.
 // A lossy link only expires, as do all on a shared channel, where each unanswered probe is retried by the radio.
 func (n *Neighbor) probeSilence() time.Duration {
-	if n.loss > maxCleanLoss || n.survey.ID != 0 {
+	if n.loss > maxCleanLoss || n.isShared {
 		return mesh.Never
 	}
 	timeout := n.beaconInterval*9/4 + 2*n.getTolerance()
@@ -58,7 +58,7 @@ func (n *Neighbor) runProbeTimer() time.Duration {
 		}
 		n.startProbing()
 	}
-	if n.isUp && n.isBroken() {
+	if n.isUp && n.hasFailedProbes() {
 		n.local.table.broken = append(n.local.table.broken, n)
 		return now
 	}

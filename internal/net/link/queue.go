@@ -7,9 +7,19 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 )
 
+// queueCount is the number of a link's queues, which are indexed by the result of getQueueClass.
+const queueCount = mesh.ClassDeferred
+
+func getQueueClass(class mesh.Class) mesh.Class {
+	if class == mesh.ClassDeferred {
+		return mesh.ClassMessage
+	}
+	return class
+}
+
 // queueLimitBytes bounds each class's queue on one link. A full queue refuses new datagrams. An
 // empty queue accepts a datagram of any size.
-var queueLimitBytes = [mesh.ClassCount]int{32 << 10, 256 << 10, 512 << 10, 1 << 20, 512 << 10, 512 << 10}
+var queueLimitBytes = [queueCount]int{32 << 10, 256 << 10, 512 << 10, 1 << 20, 512 << 10, 512 << 10}
 
 // queueEntryBytes is charged against the limit for each datagram, which bounds the number of small ones.
 const queueEntryBytes = 64
@@ -61,7 +71,7 @@ type queue struct {
 }
 
 func (q *queue) hasCapacity(class mesh.Class, length, minLimitBytes int) bool {
-	return q.head == nil || q.backlogBytes+q.length*queueEntryBytes+length <= max(queueLimitBytes[class], minLimitBytes)
+	return q.head == nil || q.backlogBytes+q.length*queueEntryBytes+length <= max(queueLimitBytes[getQueueClass(class)], minLimitBytes)
 }
 
 func (q *queue) pushDatagram(d *datagram) {
@@ -96,10 +106,11 @@ func (q *queue) takeFrame() frame {
 
 // HasUnacknowledged reports whether a datagram of class that was queued at queuedBy or earlier is still queued or in flight.
 func (n *Neighbor) HasUnacknowledged(class mesh.Class, queuedBy time.Duration) bool {
+	class = getQueueClass(class)
 	if n.session != nil {
 		for _, sent := range n.session.sender.window {
 			for _, f := range sent.frames {
-				if f.datagram.class == class { // the oldest, because each class is transmitted in order
+				if getQueueClass(f.datagram.class) == class { // the oldest, because each class is transmitted in order
 					return f.datagram.queueTime <= queuedBy
 				}
 			}

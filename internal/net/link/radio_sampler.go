@@ -59,7 +59,7 @@ func (s *radioSampler) recordDelay(heardTime, excess, jitter time.Duration) {
 func (f *flow) recordDelay(excess time.Duration) {
 	const minBypassCount, maxFlowCount = 4, 4 // among more flows, the baseline of one often includes the queue
 	r := f.neighbor.radio
-	if !f.isListed || f.bypassCount >= minBypassCount || len(r.flows) < radioWitnessCount || len(r.flows) > maxFlowCount || r.kind == InterfaceMesh || r.hasCarrierSense {
+	if !f.isListed || f.bypassCount >= minBypassCount || len(r.flows) < radioWitnessCount || len(r.flows) > maxFlowCount || r.kind == InterfaceMesh {
 		return
 	}
 	now, queuedRate := r.local.now, 0.0
@@ -126,10 +126,6 @@ func (r *radioInterface) sampleCapacity(isContended bool) {
 		r.estimator.addSample(now, sample)
 		if s.hadDrops && s.hasDrops() { // a longer propagation delay drops nothing, so no rebase may undo this measurement
 			r.unqueuedCapacity = min(r.unqueuedCapacity, r.getCapacity())
-		}
-		if r.hasCarrierSense { // carrier sense divides the channel, and the grants only order the flows
-			r.estimator.rate = max(r.estimator.rate, r.typicalLinkRate)
-			r.estimator.capacity = max(r.estimator.capacity, r.typicalLinkRate)
 		}
 	}
 	switch {

@@ -13,7 +13,7 @@ import (
 const (
 	// windowSegments is the largest span of sequence numbers in flight: 1.9 s at 50 Mbit/s.
 	windowSegments = 8192
-	maxRunCount    = radio.MTU - segmentOverheadBytes - ackHeaderBytes
+	maxRunCount    = radio.MTU - segmentOverheadBytes - ackHeaderBytes - 2
 	// gapReportInterval is the least time between two acknowledgements that new gaps cause.
 	gapReportInterval = 4 * time.Millisecond
 
@@ -28,6 +28,7 @@ type receiver struct {
 	next, end              uint16 // the lowest missing sequence number, and one past the highest received
 	received               [windowSegments / 64]uint64
 	isAckPending           bool
+	isAckPrompt            bool // the neighbor expects it within promptAckDelay
 	hasReordered           bool // a packet has arrived after a later one
 	ackTime, gapReportTime time.Duration
 	echo                   uint16
@@ -74,7 +75,9 @@ func (r *receiver) skipTo(floor uint16) {
 }
 
 func (n *Neighbor) scheduleAck(deadline time.Duration) {
-	if r := &n.session.receiver; !r.isAckPending || deadline < r.ackTime {
+	r := &n.session.receiver
+	r.isAckPrompt = r.isAckPrompt || deadline <= n.local.now+promptAckDelay
+	if !r.isAckPending || deadline < r.ackTime {
 		r.isAckPending, r.ackTime = true, deadline
 		n.serveBy(deadline)
 	}
@@ -83,7 +86,7 @@ func (n *Neighbor) scheduleAck(deadline time.Duration) {
 // appendAck appends the acknowledgement. It omits the runs beyond maxRunCount, which only causes duplicates.
 func (r *receiver) appendAck(packet []byte, now time.Duration, grant float64, radioDelay time.Duration) []byte {
 	packet = binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint16(packet, r.next), r.echo)
-	packet = appendRate(append(packet, byte(min(now-r.echoTime, maxHoldTime)/timestampUnit)), grant)
+	packet = appendRate(appendHoldTime(packet, now-r.echoTime), grant)
 	packet = append(packet, byte(min(radioDelay.Milliseconds(), math.MaxUint8)), 0, 0)
 	start := len(packet)
 	for sequence, isReceived := r.next, false; sequence != r.end && len(packet)-start < maxRunCount; isReceived = !isReceived {

@@ -37,13 +37,9 @@ const (
 	repairBytesPerMessageByte = 3
 	// minMessageFlowBytes is the backlog of messages from which they need a grant.
 	minMessageFlowBytes = 64 << 10
-	// On a shared channel a small frame costs almost as much as a full one. While maxSmallSegmentCount segments
-	// of messages are unacknowledged, further messages therefore wait until they fill a packet.
-	maxSmallSegmentCount = 2
-	// On 802.11 a bare acknowledgement takes half the airtime of a full packet. It therefore waits for ackDelay, for
-	// sharedAckDelay on a shared channel, and for packetsPerAck of a flow up to maxAckDelay.
-	ackDelay, sharedAckDelay, maxAckDelay = 10 * time.Millisecond, 25 * time.Millisecond, 30 * time.Millisecond
-	packetsPerAck                         = 16
+	// A bare acknowledgement waits for ackDelay, and for packetsPerAck of a flow up to maxAckDelay.
+	ackDelay, maxAckDelay = 10 * time.Millisecond, 30 * time.Millisecond
+	packetsPerAck         = 16
 	// messageBurst is the time by which messages may run ahead of their share.
 	messageBurst = 20 * time.Millisecond
 )
@@ -56,7 +52,7 @@ func getControlRate(capacity, share float64) float64 {
 type scheduler struct {
 	*path
 	detector           *failureDetector
-	queues             [mesh.ClassCount]queue
+	queues             [queueCount]queue
 	incoming, outgoing flow
 	advertisedTime     time.Duration
 	advertisedGrant    float64 // for incoming
@@ -85,7 +81,9 @@ func newScheduler(p *path, detector *failureDetector) scheduler {
 }
 
 // GetBacklog returns the bytes of class that await their first transmission.
-func (s *scheduler) GetBacklog(class mesh.Class) int { return s.queues[class].backlogBytes }
+func (s *scheduler) GetBacklog(class mesh.Class) int {
+	return s.queues[getQueueClass(class)].backlogBytes
+}
 
 // getMessageBacklog returns the bytes that wait for segments of ClassMessage, which also carry ClassRepair.
 func (s *scheduler) getMessageBacklog() int {
@@ -129,15 +127,6 @@ func (s *scheduler) hasForeground() bool {
 	return s.hasDatagramFor(mesh.ClassMessage) || s.hasDatagramFor(mesh.ClassBulk)
 }
 
-// GetBytesPerSecond returns the payload rate that one bulk transfer would get on the otherwise idle link.
-func (s *scheduler) GetBytesPerSecond() float64 {
-	loss := s.loss
-	if s.outgoing.isListed { // it may include the drops of this flow's queue
-		loss = min(loss, s.window.startLoss+lossMargin)
-	}
-	return max(min(s.window.getCapacity(s.local.now), s.radio.getCapacity()), s.radio.trialRate) * (1 - loss) * payloadShare
-}
-
 // TakeMeasuredCapacity returns the capacity that a bulk flow has measured since the previous call, in bytes
 // per second of airtime, or 0.
 func (s *scheduler) TakeMeasuredCapacity() float64 {
@@ -169,8 +158,6 @@ func (s *scheduler) getAckDelay(content *segment) time.Duration {
 		return 0 // a new flow needs its grant, and the end of a pause its baseline
 	case content.class >= mesh.ClassMessage && !content.hasUrgentFrame && s.outgoing.getUsedRate(now) > 0 && !s.isEnding:
 		return getFlowAckDelay(s.bulkRate)
-	case s.survey.ID != 0 && content.class != mesh.ClassBulk && !content.isUrgent():
-		return sharedAckDelay
 	case content.hasUrgentFrame:
 		return mesh.TickInterval
 	}
@@ -184,9 +171,6 @@ func (s *scheduler) updateRates(isIdle bool) {
 		s.window.recordIdle(now, s.pace.idleTime, s.loss, s.radio.getStartRate())
 	}
 	s.linkRate = s.window.getSendingRate(s.window.excess, s.roundTrip.base+getAirtime(minSampleBytes, s.window.rate))
-	if s.survey.ID != 0 && s.window.excess <= 0 {
-		s.linkRate *= refillFactor
-	}
 	if s.queues[s.getFlowClass()].head != nil || s.outgoing.isListed {
 		rate := min(s.linkRate, s.radio.getGrant(&s.outgoing), s.getRemoteGrant())
 		s.bulk.scaleDelay(now, s.bulkRate/rate)
@@ -227,12 +211,9 @@ func (s *scheduler) isWindowOpen(class mesh.Class, inFlight *sender) bool {
 	}
 	rate, inFlightBytes := s.window.rate, float64(inFlight.inFlightBytes)
 	feedbackDelay := s.roundTrip.getBase() + 3*s.roundTrip.getJitter()
-	switch {
-	case s.survey.ID != 0: // a stall is that of the channel, and more data only lengthens its queue
-		feedbackDelay += 2*s.lag - windowMargin/2
-	case s.window.excess > 0 && class != mesh.ClassMessage:
+	if s.window.excess > 0 && class != mesh.ClassMessage {
 		feedbackDelay -= windowMargin / 2 // the queue bridges a late acknowledgement
-	default:
+	} else {
 		feedbackDelay += min(s.getStall(), 2*windowMargin)
 	}
 	if class < s.getFlowClass() {
@@ -248,16 +229,13 @@ func (s *scheduler) isWindowOpen(class mesh.Class, inFlight *sender) bool {
 		}
 		windowBytes = min(windowBytes, startBytes+float64(s.window.ackedBytes-s.startAckedBytes))
 	}
-	return inFlightBytes < max(windowBytes, minWindowBytes) && !s.detector.IsStalled()
+	return inFlightBytes < max(windowBytes, minWindowBytes) && !s.detector.hasSilentProbes()
 }
 
 // getQueueWait is getWait for the first datagram of a queue. It is mesh.Never if the queue is empty or
 // must wait for an acknowledgement.
 func (s *scheduler) getQueueWait(class mesh.Class, inFlight *sender) time.Duration {
 	if !s.hasDatagramFor(class) || !inFlight.canAddSegment(class) || !s.isWindowOpen(class, inFlight) {
-		return mesh.Never
-	}
-	if class == mesh.ClassMessage && s.survey.ID != 0 && inFlight.messageCount >= maxSmallSegmentCount && s.getMessageBacklog() < PacketDatagramBytes {
 		return mesh.Never
 	}
 	if class == mesh.ClassControl {

@@ -31,6 +31,9 @@ type segment struct {
 	sentTime, departureTime time.Duration
 	sentBytes               int64
 	idleDuration            time.Duration // congestionWindow.idleDuration at sentTime
+	// On a shared channel: the lane and the packet number of the earliest transmission that may still arrive.
+	lane         lane
+	packetNumber uint32
 }
 
 func (s *segment) getAirBytes() int { return s.length + fullPacketAirBytes - maxSegmentBytes }
@@ -44,7 +47,7 @@ func (s *segment) isUrgent() bool { return s.isRedundant && s.class == mesh.Clas
 var segmentPool = sync.Pool{New: func() any { return new(segment) }}
 
 func (s *segment) appendTo(packet []byte) []byte {
-	packet = binary.LittleEndian.AppendUint16(append(packet, byte(s.ackDelay.Milliseconds())), s.sequence)
+	packet = binary.LittleEndian.AppendUint16(append(packet, encodeAckDelay(s.ackDelay)), s.sequence)
 	for _, f := range s.frames {
 		d := f.datagram
 		header := uint16(f.length) | uint16(d.class)<<frameClassShift
@@ -68,12 +71,12 @@ type sender struct {
 	window        []*segment // unacknowledged, in ascending sequence order
 	nextSequence  uint16
 	lostCount     int
-	messageCount  int // of the segments of ClassMessage
 	datagramID    uint32
 	inFlightBytes int // airtime of the segments that are not lost
 	// hasFloor is set while the receiver may still wait for segments that were abandoned at a break.
 	hasFloor   bool
-	ackDueTime time.Duration // the earliest of the segments in flight, if there are any
+	ackDueTime time.Duration        // the earliest of the segments in flight, if there are any
+	lanes      [laneCount]laneState // on a shared channel
 }
 
 func (s *sender) getBase() uint16 {
@@ -97,9 +100,6 @@ func (s *sender) addSegment(class mesh.Class, now time.Duration) *segment {
 	s.window = append(s.window, added)
 	s.nextSequence++
 	s.lostCount++
-	if class == mesh.ClassMessage {
-		s.messageCount++
-	}
 	return added
 }
 
@@ -126,7 +126,7 @@ func (s *sender) abandonSegments(collect func(*datagram)) {
 		}
 		s.hasFloor = true
 	}
-	s.window, s.lostCount, s.messageCount, s.inFlightBytes = nil, 0, 0, 0
+	s.window, s.lostCount, s.inFlightBytes, s.lanes = nil, 0, 0, [laneCount]laneState{}
 }
 
 // findEarliestTimeout returns the segment in flight whose acknowledgement is due first, or nil. An
@@ -161,8 +161,8 @@ func (n *Neighbor) sendSegment(content *segment, ackDelay time.Duration) {
 	n.sendPacket(0, content, false)
 	s.ackDueTime = min(s.ackDueTime, content.getAckDueTime())
 	content.sentBytes, content.idleDuration = n.window.sentBytes, n.window.idleDuration
-	// A second copy of control frames would exceed the control budget. On a shared channel it costs others' airtime.
-	needsCopy := content.isRedundant && content.controlBytes == 0 && (n.survey.ID == 0 || content.isUrgent())
+	// A second copy of control frames would exceed the control budget.
+	needsCopy := content.isRedundant && content.controlBytes == 0
 	if needsCopy && n.radio.redundancy.getDelay(l.now) < redundancyBurst && n.getWait(mesh.ClassMessage) < 0 {
 		l.countEvent("link_redundant_packets")
 		n.sendPacket(0, content, false)
@@ -173,10 +173,7 @@ func (n *Neighbor) sendSegment(content *segment, ackDelay time.Duration) {
 // processAck applies an acknowledgement that was sent at the neighbor's timestamp.
 func (n *Neighbor) processAck(ack *acknowledgement, timestamp uint16) {
 	now, s := n.local.now, &n.session.sender
-	echoTime := (now/timestampUnit - time.Duration(encodeTimestamp(now)-ack.echo)) * timestampUnit
-	if s.hasFloor && int16(ack.next-s.getBase()) >= 0 {
-		s.hasFloor = false
-	}
+	echoTime := ack.getEchoTime(now)
 	ackedBytes := n.window.ackedBytes
 	newest, hasNewest := n.releaseSegments(ack, echoTime)
 	n.radio.sampler.recordDelivery(int(n.window.ackedBytes-ackedBytes), n.window.outgoingLoss.getLoss(n.loss))
@@ -194,7 +191,7 @@ func (n *Neighbor) processAck(ack *acknowledgement, timestamp uint16) {
 	if len(s.window) > 0 || n.hasBacklog() {
 		n.serveBy(now)
 	}
-	if ack.holdTime == maxHoldTime || n.local.mayHaveWrappedDelays {
+	if ack.holdTime >= maxHoldTime || n.local.mayHaveWrappedDelays {
 		return
 	}
 	sample, ackOffset, wasEmpty := max(0, now-echoTime-ack.holdTime), encodeTimestamp(now)-timestamp, false
@@ -225,9 +222,6 @@ func (n *Neighbor) releaseSegments(ack *acknowledgement, echoTime time.Duration)
 		if !ack.contains(sent.sequence) {
 			return false
 		}
-		if sent.class == mesh.ClassMessage {
-			s.messageCount--
-		}
 		if sent.isLost {
 			s.lostCount--
 		} else {
@@ -237,15 +231,20 @@ func (n *Neighbor) releaseSegments(ack *acknowledgement, echoTime time.Duration)
 			newest, hasNewest = delivery{sentTime: sent.sentTime, airBytes: sent.getAirBytes(), departureTime: sent.departureTime, sentBytes: sent.sentBytes, idleDuration: sent.idleDuration}, true
 		}
 		n.window.ackedBytes += int64(sent.getAirBytes())
-		n.answeredTime = max(n.answeredTime, sent.createdTime)
-		for _, f := range sent.frames {
-			f.datagram.releaseReference()
-		}
-		clear(sent.frames)
-		segmentPool.Put(sent)
+		n.releaseSegment(sent)
 		return true
 	})
 	return newest, hasNewest
+}
+
+// releaseSegment frees a segment that has been acknowledged.
+func (n *Neighbor) releaseSegment(sent *segment) {
+	n.answeredTime = max(n.answeredTime, sent.createdTime)
+	for _, f := range sent.frames {
+		f.datagram.releaseReference()
+	}
+	clear(sent.frames)
+	segmentPool.Put(sent)
 }
 
 // markLostSegments marks the segments that a later packet has overtaken: one sent at echoTime, or the

@@ -29,109 +29,76 @@ type session struct {
 	initiation, response []byte
 }
 
-// replayWindow accepts each packet number once, and none that is 64 or more behind the highest.
+// replayWindowPackets exceeds the queue of a radio, all of which a packet of a faster access category may overtake.
+const replayWindowPackets = 1024
+
+// replayWindow accepts each packet number once, and none that is replayWindowPackets or more behind the highest.
 type replayWindow struct {
 	highest uint32
-	seen    uint64 // bit i: highest - i
+	seen    [replayWindowPackets / 64]uint64 // by packet number, modulo replayWindowPackets
 }
 
 func (w *replayWindow) isFresh(number uint32) bool {
-	return number > w.highest || w.highest-number < 64 && w.seen>>(w.highest-number)&1 == 0
+	return number > w.highest || w.highest-number < replayWindowPackets && w.seen[number%replayWindowPackets/64]>>(number%64)&1 == 0
 }
 
 func (w *replayWindow) markSeen(number uint32) {
-	if number > w.highest {
-		w.seen <<= number - w.highest
-		w.highest = number
+	for skipped := number; skipped > w.highest && number-skipped < replayWindowPackets; skipped-- {
+		w.seen[skipped%replayWindowPackets/64] &^= 1 << (skipped % 64)
 	}
-	w.seen |= 1 << (w.highest - number)
+	w.highest = max(w.highest, number)
+	w.seen[number%replayWindowPackets/64] |= 1 << (number % 64)
 }
 
-// sendPacket transmits a data packet with the pending acknowledgement, if it fits, and with content, which may be nil.
-func (n *Neighbor) sendPacket(flags byte, content *segment, isControl bool) {
+// beginPacket returns the start of a data packet and its flags. If mayAcknowledge is set, it includes the pending
+// acknowledgement unless that leaves no room for content, which may be nil.
+func (n *Neighbor) beginPacket(flags byte, content *segment, mayAcknowledge bool) ([]byte, byte) {
 	l, s := n.local, n.session
 	if s.packetNumber >= rekeyPacketCount {
 		l.handshaker.requestHandshake(n.Peer.ID, n.address)
-		if s.packetNumber == math.MaxUint32 {
-			return
-		}
 	}
-	s.packetNumber++
 	packet := binary.LittleEndian.AppendUint32(l.packet[:0], s.remoteIndex<<8|packetData)
-	packet = binary.LittleEndian.AppendUint32(packet, s.packetNumber)
+	packet = binary.LittleEndian.AppendUint32(packet, s.packetNumber+1)
 	packet = binary.LittleEndian.AppendUint16(append(packet, 0), encodeTimestamp(l.now))
 	if s.sender.hasFloor {
 		flags |= flagFloor
 		packet = binary.LittleEndian.AppendUint16(packet, s.sender.getBase())
 	}
-	freeBytes, controlBytes := radio.MTU-tagBytes-len(packet), 0
+	freeBytes := radio.MTU - tagBytes - len(packet)
 	if content != nil {
 		freeBytes -= rateBytes + segmentHeaderBytes + content.length
 	}
-	if s.receiver.isAckPending && ackHeaderBytes <= freeBytes {
+	if mayAcknowledge && s.receiver.isAckPending && ackHeaderBytes <= freeBytes {
 		grant := n.radio.getGrant(&n.incoming)
 		extended := s.receiver.appendAck(packet, l.now, grant, n.radio.getQueueDelay())
 		if len(extended)-len(packet) <= freeBytes {
-			packet, flags, s.receiver.isAckPending = extended, flags|flagAck, false
+			packet, flags, s.receiver.isAckPending, s.receiver.isAckPrompt = extended, flags|flagAck, false, false
 			n.advertisedGrant, n.advertisedTime = grant, l.now
 		}
 	}
-	isBulk := content != nil && (content.class == mesh.ClassBulk || content.class == n.getFlowClass())
-	if isBulk {
-		rate, flowFlags := n.chargeBulk(content.getAirBytes(), s.sender.lostCount > 0)
-		flags |= flagRate | flowFlags
-		packet = appendRate(appendRate(packet, rate), n.window.getCapacity(l.now))
+	return packet, flags
+}
+
+// sealAndSend completes the result of beginPacket with content, which may be nil, and transmits it. It returns the
+// packet's length, to which it also limits marking.ControlBytes.
+func (n *Neighbor) sealAndSend(packet []byte, flags byte, content *segment, address radio.Address, marking radio.Marking) int {
+	l, s := n.local, n.session
+	if s.packetNumber == math.MaxUint32 {
+		return 0
 	}
+	s.packetNumber++
 	if content != nil {
 		flags |= flagSegment
-		packet, controlBytes = content.appendTo(packet), content.controlBytes
+		packet = content.appendTo(packet)
 	}
 	if n.takeBeaconRequest() {
 		flags |= flagBeaconRequest
 	}
 	packet[dataHeaderBytes] = flags
 	packet = s.sealer.Seal(packet[:dataHeaderBytes], l.makeNonce(s.packetNumber), packet[dataHeaderBytes:], packet[:dataHeaderBytes])
-	if isControl {
-		controlBytes = len(packet)
-	}
-	l.radio.Send(n.address, packet, radio.Marking{Kind: getPacketKind(content, isControl), ControlBytes: controlBytes})
-	n.chargePacket(getAirBytes(packet), controlBytes, content)
-}
-
-// getPacketKind names a packet by the most urgent class in content, which may be nil.
-func getPacketKind(content *segment, isControl bool) radio.Kind {
-	switch {
-	case content != nil:
-		return radio.GetKind(content.class)
-	case isControl:
-		return radio.KindControl
-	}
-	return radio.KindAcknowledgement
-}
-
-func (n *Neighbor) chargePacket(airBytes, controlBytes int, content *segment) {
-	now, r := n.local.now, n.radio
-	if gap := -n.pace.getDelay(now); gap > minSampleSpan {
-		n.window.idleDuration += gap
-	}
-	if content == nil { // at a low share, the acknowledgements of the opposite flow would take all of it
-		n.pace.charge(now, airBytes, max(n.linkRate, n.window.capacity))
-	} else {
-		n.pace.charge(now, airBytes, n.linkRate)
-	}
-	if controlBytes > 0 {
-		controlBytes += radio.PacketOverheadBytes
-		n.chargeControl(controlBytes)
-	}
-	// A segment counts as served when it is acknowledged, and any other packet at once.
-	n.window.sentBytes += int64(airBytes)
-	if content == nil {
-		r.sampler.servedBytes += float64(airBytes)
-	}
-	if content == nil || content.class < n.getFlowClass() {
-		r.otherRate.addBytes(now, airBytes)
-		r.chargeTransmission(airBytes, controlBytes)
-	}
+	marking.ControlBytes = min(marking.ControlBytes, len(packet))
+	l.radio.Send(address, packet, marking)
+	return len(packet)
 }
 
 // receivePacket opens and applies a data packet of s.
@@ -151,14 +118,9 @@ func (s *session) receivePacket(packet *radio.Packet) bool {
 		n.installSession(s)
 	}
 	n.recordPacket(packet, content.timestamp)
+	n.transport.recordPacketNumber(int32(number-s.replay.highest), getAirBytes(data))
 	if number > s.replay.highest {
-		if n.isUp {
-			n.radio.sampler.lostBytes += float64(number-s.replay.highest-1) * float64(getAirBytes(data))
-			n.recordLoss(number-s.replay.highest-1, packetLossWeight)
-		}
 		n.address, s.receiver.echo, s.receiver.echoTime = packet.Source, content.timestamp, n.local.now
-	} else {
-		n.loss, s.receiver.hasReordered = max(0, n.loss-packetLossWeight), true // it was counted as lost
 	}
 	s.replay.markSeen(number)
 	return n.processBody(&content, getAirBytes(data))
@@ -184,19 +146,10 @@ func (n *Neighbor) processBody(content *body, airBytes int) bool {
 	default:
 		n.startResuming()
 	}
-	if content.flags&flagAck != 0 {
-		n.processAck(&content.ack, content.timestamp)
+	if s := &n.session.sender; content.flags&flagAck != 0 && s.hasFloor && int16(content.ack.next-s.getBase()) >= 0 {
+		s.hasFloor = false
 	}
-	if content.getClass() < mesh.ClassBulk && content.flags&flagRate == 0 {
-		n.radio.otherRate.addBytes(now, airBytes)
-	}
-	if content.flags&flagRate != 0 {
-		n.radio.recordFlow(&n.incoming, airBytes, flowReport{content.rate, content.flags&flagGrantLimited != 0, content.flags&flagEnding != 0})
-		if n.outgoing.getUsedRate(now) == 0 && math.Abs(content.capacity-n.window.getCapacity(now)) > rateUnit {
-			n.window.setCapacity(now, content.capacity)
-			n.radio.recordLinkCapacity(content.capacity)
-		}
-	}
+	n.transport.processBody(content, airBytes)
 	return content.flags&flagSegment == 0 || n.receiveSegment(content.sequence, content.frames)
 }
 
@@ -211,7 +164,7 @@ func (n *Neighbor) installSession(s *session) {
 		n.window.hasBaseline = false
 	}
 	for _, d := range n.collectDatagrams() {
-		n.queues[d.class].pushDatagram(d)
+		n.queues[getQueueClass(d.class)].pushDatagram(d)
 	}
 	l.handshaker.retireSession(n)
 	s.startTime, s.initiation, s.response, s.receiver.gapReportTime = l.now, nil, nil, l.now

@@ -55,8 +55,7 @@ func (t *neighborTable) findUpIndex(n *Neighbor) int {
 // setLinkUp reports the link to n, which must be down.
 func (t *neighborTable) setLinkUp(n *Neighbor) {
 	n.isUp, n.upTime, n.failureDetector = true, t.local.now, newFailureDetector(&n.path)
-	n.survey = n.GetChannel()
-	n.radio.hasCarrierSense = n.survey.ID != 0
+	n.selectTransport()
 	n.session.beacon.delivered = max(n.session.beacon.delivered, 1) - 1 // the latest beacon is delivered again
 	n.beaconRenewalTime = t.local.now
 	t.up = slices.Insert(t.up, t.findUpIndex(n), n)
@@ -83,7 +82,7 @@ func (t *neighborTable) setLinkDown(n *Neighbor) {
 // reportChanges runs after the tick's packets, any of which may have refuted a break.
 func (t *neighborTable) reportChanges() {
 	for _, n := range t.broken {
-		if n.isUp && n.isBroken() {
+		if n.isUp && n.transport.isBroken() {
 			t.local.countEvent("link_breaks")
 			wasIdle := len(n.session.sender.window) == 0 && n.silentProbeCount == n.probeCount
 			t.setLinkDown(n)

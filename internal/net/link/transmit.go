@@ -6,13 +6,9 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 )
 
-// transmitDuePackets serves one link and returns when it needs service again.
-func (n *Neighbor) transmitDuePackets() time.Duration {
+func (n pacedTransport) transmitPackets() time.Duration {
 	dueTime, s := mesh.Never, n.session
 	n.updateRates(s != nil && s.sender.getInFlightCount() == 0)
-	if n.initiation != nil {
-		dueTime = n.local.handshaker.sendInitiation(n)
-	}
 	if s == nil {
 		return dueTime
 	}

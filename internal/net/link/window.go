@@ -12,9 +12,6 @@ const (
 	// A link keeps a queue of minTargetDelay and targetPacketCount packets in its radio, which bridges a tick and a
 	// back-off. Counting packets gives a slower flow a longer target, so that the flows of one queue converge.
 	minTargetDelay, targetPacketCount, maxPacketDelay = 4 * time.Millisecond, 2, 12 * time.Millisecond
-	// A shared channel serves a sender in bursts. The link therefore keeps carrierSenseJitter more in the radio's
-	// queue, and refills it at refillFactor times its rate.
-	carrierSenseJitter, refillFactor = 6 * time.Millisecond, 1.25
 	// windowMargin is the time, beyond the round trip, that a link continues without acknowledgements.
 	windowMargin   = 35 * time.Millisecond
 	minWindowBytes = 4 * fullPacketAirBytes
@@ -81,9 +78,8 @@ func (w *congestionWindow) recordDelay(now time.Duration, d *delivery, delay, no
 }
 
 // schedulePause empties the queue if the baseline is old, or if an excess may be a longer propagation delay.
-// With carrier sense, a lasting excess is usually the wait for the channel.
-func (w *congestionWindow) schedulePause(now time.Duration, d *delivery, delay, target time.Duration, roundTrip *roundTripEstimator, hasCarrierSense bool) {
-	if w.excess < target/2 || w.emptyTime != mesh.Never || hasCarrierSense {
+func (w *congestionWindow) schedulePause(now time.Duration, d *delivery, delay, target time.Duration, roundTrip *roundTripEstimator) {
+	if w.excess < target/2 || w.emptyTime != mesh.Never {
 		w.targetTime = now
 	}
 	switch {
@@ -153,27 +149,16 @@ func (w *congestionWindow) takeSample(d *delivery, target, jitter time.Duration,
 func (n *Neighbor) updateWindow(d *delivery, delay time.Duration) {
 	w, now, jitter := &n.window, n.local.now, n.roundTrip.getJitter()
 	noise := min(jitter, w.jitterLimit) + n.lag + n.local.lateness.mean
-	if n.survey.ID != 0 {
-		noise += carrierSenseJitter
-	}
 	target := w.recordDelay(now, d, delay, noise, &n.roundTrip)
-	w.schedulePause(now, d, delay, target, &n.roundTrip, n.survey.ID != 0)
+	w.schedulePause(now, d, delay, target, &n.roundTrip)
 	sample, isValid := w.takeSample(d, target, jitter, min(n.loss, maxLoss), n.hasRadioQueue())
-	if w.spanStart != *d {
-		return
-	}
-	freeShare := n.measureFreeShare()
 	if !isValid {
 		return
 	}
 	// Messages need no grant, so they may meet those of a few other senders at the receiver without notice.
 	mayCollide := !n.outgoing.isListed && (len(n.radio.flows) > 0 || sample.servedRate > w.getCapacity(now)*2/maxSharingFactor)
 	sample.isShared = sample.isLimited && (n.hasRadioQueue() || n.incoming.isListed || mayCollide)
-	if n.survey.ID != 0 && sample.isQueued && sample.isLimited {
-		w.addChannelSample(now, sample, freeShare/float64(max(1, len(n.radio.flows))))
-	} else {
-		w.addSample(now, sample)
-	}
+	w.addSample(now, sample)
 	if sample.isLimited {
 		n.radio.recordLinkCapacity(w.getCapacity(now))
 	}

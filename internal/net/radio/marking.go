@@ -47,6 +47,6 @@ func (k Kind) String() string {
 func GetKind(class mesh.Class) Kind {
 	return [mesh.ClassCount]Kind{
 		mesh.ClassControl: KindControl, mesh.ClassUrgent: KindUrgent, mesh.ClassMessage: KindMessage,
-		mesh.ClassBulk: KindBulk, mesh.ClassBackground: KindBackground, mesh.ClassRepair: KindMessage,
+		mesh.ClassBulk: KindBulk, mesh.ClassBackground: KindBackground, mesh.ClassRepair: KindMessage, mesh.ClassDeferred: KindMessage,
 	}[class]
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/vuhara/swarmnet/internal/net/link"
 	"github.com/vuhara/swarmnet/internal/net/radio"
 )
 
@@ -33,11 +34,10 @@ type deviceDefaults struct {
 	// layer starts a session with every node that it hears, and the weak links' retries would fill the channel.
 	maxPeerLossDB     float64
 	rtsThresholdBytes uint32
-	minWindowSlots    uint16
 }
 
 // Drones hear each other for kilometers, so many contend at once and few are hidden.
-var meshDefaults = deviceDefaults{maxPeerLossDB: 91, minWindowSlots: 31}
+var meshDefaults = deviceDefaults{maxPeerLossDB: 91}
 
 const (
 	// defaultCoverageClass covers the distance to which such peers drift.
@@ -51,7 +51,7 @@ func configureDevices(devices []radio.Device, tuning WiFiTuning) error {
 		if device.GetRole() != radio.RoleMesh {
 			continue
 		}
-		if err := device.Configure(tuning.Mesh.getSettings(device.ListChannels(), meshDefaults)); err != nil {
+		if err := device.Configure(tuning.Mesh.getSettings(device.GetRole(), device.ListChannels(), meshDefaults)); err != nil {
 			return fmt.Errorf("tuning.wifi.mesh: %w", err)
 		}
 	}
@@ -59,14 +59,16 @@ func configureDevices(devices []radio.Device, tuning WiFiTuning) error {
 }
 
 // getSettings selects the first of channels, at its full width and power, unless t overrides that.
-func (t DeviceTuning) getSettings(channels []radio.ChannelInfo, defaults deviceDefaults) radio.Settings {
+func (t DeviceTuning) getSettings(role radio.Role, channels []radio.ChannelInfo, defaults deviceDefaults) radio.Settings {
 	channel := channels[max(0, slices.IndexFunc(channels, func(c radio.ChannelInfo) bool { return c.Number == t.Channel }))]
 	settings := radio.Settings{
 		Channel: cmp.Or(t.Channel, channel.Number), WidthMHz: cmp.Or(t.WidthMHz, channel.MaxWidthMHz), PowerDBm: cmp.Or(t.PowerDBm, channel.MaxPowerDBm),
 		CoverageClass: cmp.Or(t.CoverageClass, defaultCoverageClass), RTSThresholdBytes: cmp.Or(t.RTSThresholdBytes, defaults.rtsThresholdBytes), RateMask: t.RateMask,
 	}
 	settings.MinSignalDBm = cmp.Or(t.MinSignalDBm, int8(settings.PowerDBm-defaults.maxPeerLossDB))
-	minSlots := cmp.Or(t.MinWindowSlots, defaults.minWindowSlots)
-	settings.Windows[radio.CategoryBestEffort] = radio.ContentionWindow{Min: minSlots, Max: max(minSlots, maxWindowSlots)}
+	settings.Windows = link.GetContentionWindows(role)
+	if t.MinWindowSlots != 0 {
+		settings.Windows[radio.CategoryBestEffort] = radio.ContentionWindow{Min: t.MinWindowSlots, Max: max(t.MinWindowSlots, maxWindowSlots)}
+	}
 	return settings
 }

@@ -1,0 +1,272 @@
+package link
+
+import (
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/net/radio"
+)
+
+// On a shared channel a frame costs far more than its bytes, and the radio divides the channel, retries, and joins the
+// packets that wait for one receiver into one frame. burstTransport therefore paces nothing: it holds datagrams until
+// a frame is worth its cost, and then hands the radio all of them. See journal/burst-transport.md.
+const (
+	// The bytes in flight. A window of bulk fills two of the largest frames, so that one is sent while the other is acknowledged.
+	bulkWindowBytes, batchWindowBytes, urgentWindowBytes = 160 << 10, 96 << 10, 160 << 10
+	// maxVoiceCount bounds the segments in flight in laneVoice, in which each costs a frame.
+	maxVoiceCount = 3
+	// A batch leaves before its hold has passed once its datagrams have together waited for holdsPerFrame holds, or
+	// once it has fullBatchBytes. That one also takes a faster lane, so the nodes with a backlog get the channel first.
+	holdsPerFrame, fullBatchBytes = 6, 12 << 10
+	// Bulk waits for at most maxBulkHold, or until it has fullBurstBytes.
+	maxBulkHold, fullBurstBytes = 20 * time.Millisecond, 48 << 10
+	// The acknowledgement delays of a shared channel without load. Up to promptAckDelay, an acknowledgement takes a fast lane.
+	urgentAckDelay, promptAckDelay, minBatchAckDelay = 10 * time.Millisecond, 30 * time.Millisecond, 40 * time.Millisecond
+	// backgroundTurn is the number of segments in laneBulk of which ClassBackground gets one against ClassBulk.
+	backgroundTurn = int(1 / backgroundWeight)
+)
+
+// lane is one queue of a radio. It delivers the packets for one neighbor in order.
+type lane uint8
+
+const (
+	laneVoice lane = iota // single urgent packets, probes and prompt acknowledgements; never aggregated
+	laneFast              // several urgent packets, and batches that cannot wait
+	laneBatch
+	laneBulk
+	laneCount
+)
+
+var laneCategories = [laneCount]radio.Category{
+	laneVoice: radio.CategoryVoice, laneFast: radio.CategoryVideo, laneBatch: radio.CategoryBestEffort, laneBulk: radio.CategoryBackground,
+}
+
+// burstTransport is the transport of a link on a shared channel.
+type burstTransport struct {
+	*Neighbor
+	// The datagrams that wait for a batch: the time of the first, their number, and the sum of their times after the first.
+	heldTime, heldOffsetSum time.Duration
+	heldCount               int
+	deferredTime            time.Duration // by which the datagrams leave that start no frame of their own
+	bulkHeldTime            time.Duration
+	bulkSegmentCount        int
+
+	ackTime     time.Duration // when the latest acknowledgement arrived
+	delays      [laneCount]delayEstimator
+	segmentLoss float64
+	meter       burstMeter
+}
+
+func newBurstTransport(n *Neighbor) *burstTransport {
+	return &burstTransport{Neighbor: n, deferredTime: mesh.Never}
+}
+
+func (b *burstTransport) recordDatagram(class mesh.Class) {
+	now := b.local.now
+	switch {
+	case class == mesh.ClassUrgent:
+	case class == mesh.ClassBulk || class == mesh.ClassBackground && b.queues[class].head != nil:
+		if !b.hasBulk() {
+			b.bulkHeldTime = now
+		}
+	case class == mesh.ClassBackground || class == mesh.ClassDeferred && b.radio.kind == InterfaceAccess:
+		b.deferredTime = min(b.deferredTime, now+b.radio.scaleByContention(holdPolicies[b.radio.kind].maxDeferral))
+	case b.heldCount == 0:
+		b.heldTime, b.heldOffsetSum, b.heldCount = now, 0, 1
+	default:
+		b.heldOffsetSum, b.heldCount = b.heldOffsetSum+now-b.heldTime, b.heldCount+1
+	}
+	b.serveBy(now)
+}
+
+// hasBulk reports whether datagrams wait for laneBulk. Less than a packet of ClassBackground joins a batch instead.
+func (b *burstTransport) hasBulk() bool {
+	return b.queues[mesh.ClassBulk].head != nil || b.GetBacklog(mesh.ClassBackground) > PacketDatagramBytes
+}
+
+func (b *burstTransport) hasSmallBackground() bool {
+	return b.queues[mesh.ClassBackground].head != nil && b.GetBacklog(mesh.ClassBackground) <= PacketDatagramBytes
+}
+
+func (b *burstTransport) hasBatch() bool {
+	return b.queues[mesh.ClassControl].head != nil || b.hasDatagramFor(mesh.ClassMessage) || b.hasSmallBackground()
+}
+
+func (b *burstTransport) transmitPackets() time.Duration {
+	if b.session == nil {
+		return mesh.Never
+	}
+	b.radio.contention.readSurvey(&b.path)
+	dueTime, r := mesh.Never, &b.session.receiver
+	if b.isUp && !b.isStalled() {
+		b.resendLostSegments()
+		b.sendUrgent()
+		// An unanswered frame occupies its lane for all neighbors, so a link that awaits an answer gets no more.
+		if b.silentProbeCount == 0 {
+			dueTime = min(b.sendBatch(), b.sendBulk())
+		}
+	}
+	dueTime = min(dueTime, b.runTimers())
+	if r.isAckPending && b.local.now >= r.ackTime {
+		b.sendBarePacket(0, b.selectLane(laneVoice))
+	}
+	if r.isAckPending {
+		dueTime = min(dueTime, r.ackTime)
+	}
+	return dueTime
+}
+
+// selectLane returns promptLane if the neighbor awaits a prompt acknowledgement, and otherwise laneBatch.
+func (b *burstTransport) selectLane(promptLane lane) lane {
+	if r := &b.session.receiver; r.isAckPending && r.isAckPrompt {
+		return promptLane
+	}
+	return laneBatch
+}
+
+// sendUrgent sends ClassUrgent, and fills the rest of its last packet with held datagrams.
+func (b *burstTransport) sendUrgent() {
+	s, q := &b.session.sender, &b.queues[mesh.ClassUrgent]
+	selected := laneVoice
+	if q.backlogBytes+q.length*frameHeaderBytes > maxSegmentBytes || s.lanes[laneVoice].segmentCount >= maxVoiceCount {
+		selected = laneFast
+	}
+	for q.head != nil && s.canAddSegment(mesh.ClassUrgent) && s.lanes[laneFast].airBytes < urgentWindowBytes {
+		content := s.addSegment(mesh.ClassUrgent, b.local.now)
+		s.fillSegment(content, q)
+		if q.head == nil {
+			b.fillBatchSegment(content)
+		}
+		b.sendOnLane(content, selected, urgentAckDelay)
+	}
+}
+
+func (b *burstTransport) fillBatchSegment(content *segment) {
+	s := &b.session.sender
+	content.controlBytes = s.fillSegment(content, &b.queues[mesh.ClassControl])
+	if b.hasSmallBackground() {
+		s.fillSegment(content, &b.queues[mesh.ClassBackground])
+	}
+	b.fillMessageSegment(content, s)
+	b.resetHolds()
+}
+
+func (b *burstTransport) resetHolds() {
+	if !b.hasBatch() {
+		b.heldCount, b.deferredTime = 0, mesh.Never
+	}
+}
+
+// getBatchTime returns when the held datagrams leave.
+func (b *burstTransport) getBatchTime() time.Duration {
+	hold, dueTime := b.radio.getHold(), b.deferredTime
+	switch {
+	case b.getMessageBacklog() >= fullBatchBytes:
+		return b.local.now
+	case b.heldCount > 0:
+		dueTime = min(dueTime, b.heldTime+min(hold, (holdsPerFrame*hold+b.heldOffsetSum)/time.Duration(b.heldCount)))
+	case dueTime == mesh.Never || b.queues[mesh.ClassControl].head != nil: // recordDatagram sees no beacon or requeued datagram
+		return b.local.now
+	}
+	if r := &b.session.receiver; r.isAckPending {
+		return min(dueTime, r.ackTime)
+	}
+	return dueTime
+}
+
+// sendBatch sends the held datagrams if they are due, and otherwise returns when they are.
+func (b *burstTransport) sendBatch() time.Duration {
+	s, now := &b.session.sender, b.local.now
+	getInFlightBytes := func() int { return s.lanes[laneBatch].airBytes + s.lanes[laneFast].airBytes }
+	canSend := func() bool {
+		// The second condition keeps a standing queue of ClassUrgent from excluding the batches.
+		return b.hasBatch() && s.canAddSegment(mesh.ClassMessage) && (getInFlightBytes() < batchWindowBytes || s.lanes[laneBatch].airBytes < fullBatchBytes)
+	}
+	if !canSend() {
+		return mesh.Never
+	}
+	if dueTime := b.getBatchTime(); now < dueTime {
+		return dueTime
+	}
+	selected := b.selectLane(laneFast)
+	if b.getMessageBacklog() >= fullBatchBytes {
+		selected = laneFast
+	}
+	if getInFlightBytes() >= batchWindowBytes {
+		selected = laneBatch
+	}
+	ackDelay := max(minBatchAckDelay, b.radio.scaleByContention(holdPolicies[b.radio.kind].maxAckDelay))
+	for canSend() {
+		class := mesh.ClassMessage
+		if !b.hasDatagramFor(class) {
+			class = mesh.ClassControl
+		}
+		content := s.addSegment(class, now)
+		b.fillBatchSegment(content)
+		if getInFlightBytes() > batchWindowBytes/2 {
+			ackDelay = urgentAckDelay
+		}
+		b.sendOnLane(content, selected, ackDelay)
+	}
+	if b.session.receiver.isAckPending { // it did not fit, and still shares the frame
+		b.sendBarePacket(0, selected)
+	}
+	return mesh.Never
+}
+
+// sendBulk sends a burst if one is due, and otherwise returns when it is.
+func (b *burstTransport) sendBulk() time.Duration {
+	s, now := &b.session.sender, b.local.now
+	inFlight, windowBytes := &s.lanes[laneBulk], b.getBulkWindowBytes()
+	if !b.hasBulk() || inFlight.airBytes >= windowBytes {
+		return mesh.Never
+	}
+	backlogBytes := b.GetBacklog(mesh.ClassBulk) + b.GetBacklog(mesh.ClassBackground)
+	if dueTime := b.bulkHeldTime + b.radio.scaleByContention(maxBulkHold); now < dueTime && backlogBytes < fullBurstBytes {
+		return dueTime
+	}
+	for (b.hasBulk() || b.hasSmallBackground()) && inFlight.airBytes < windowBytes && s.canAddSegment(mesh.ClassBulk) {
+		class := mesh.ClassBulk
+		b.bulkSegmentCount++
+		if b.queues[class].head == nil || b.queues[mesh.ClassBackground].head != nil && b.bulkSegmentCount%backgroundTurn == 0 {
+			class = mesh.ClassBackground
+		}
+		content, ackDelay := s.addSegment(class, now), promptAckDelay
+		s.fillSegment(content, &b.queues[class])
+		// A flow that fills its window needs an acknowledgement for each half of it.
+		if inFlight.unrequestedBytes += content.getAirBytes(); inFlight.unrequestedBytes > windowBytes/2 &&
+			inFlight.airBytes+b.GetBacklog(class) > windowBytes {
+			inFlight.unrequestedBytes, ackDelay = 0, 0
+		}
+		b.sendOnLane(content, laneBulk, ackDelay)
+	}
+	b.resetHolds()
+	return mesh.Never
+}
+
+// sendOnLane transmits content, which is new or lost.
+func (b *burstTransport) sendOnLane(content *segment, selected lane, ackDelay time.Duration) {
+	s, now := &b.session.sender, b.local.now
+	s.lostCount--
+	content.isLost, content.lane, content.ackDelay = false, selected, ackDelay
+	content.sentTime, content.departureTime, content.packetNumber = now, now, b.session.packetNumber+1
+	if selected == laneBulk && s.lanes[selected].segmentCount == 0 {
+		b.meter.startSpan(now)
+	}
+	s.lanes[selected].addSegment(content)
+	b.radio.recordClass(content.class)
+	b.sendContent(content)
+}
+
+func (b *burstTransport) sendContent(content *segment) {
+	// An acknowledgement would wait behind the whole burst.
+	packet, flags := b.beginPacket(0, content, content.lane != laneBulk)
+	marking := radio.Marking{Category: laneCategories[content.lane], Kind: radio.GetKind(content.class), ControlBytes: content.controlBytes}
+	b.sealAndSend(packet, flags, content, b.address, marking)
+}
+
+// sendBarePacket transmits the pending acknowledgement, or a probe if flags has flagAckNow.
+func (b *burstTransport) sendBarePacket(flags byte, selected lane) {
+	packet, flags := b.beginPacket(flags, nil, true)
+	b.sealAndSend(packet, flags, nil, b.address, radio.Marking{Category: laneCategories[selected], Kind: radio.KindAcknowledgement})
+}

@@ -1,0 +1,200 @@
+package link
+
+import (
+	"slices"
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+)
+
+// A lane delivers in order, so a segment is lost exactly if a later one of its lane has arrived. A timeout proves no
+// loss. It starts probes in laneVoice, which pass every queue and so tell a congested link from a blocked one. If the
+// link answers, only the last segment of the lane is repeated, and its acknowledgement reveals the losses before it.
+const (
+	// The least timeout of a lane, and the timeout before the first round trip of a link.
+	minLaneTimeout, initialLaneTimeout = 20 * time.Millisecond, 100 * time.Millisecond
+	maxBackoffCount                    = 4
+	// A link is stalled once burstStallCount probes are unanswered, and broken once burstBreakCount are.
+	burstStallCount, burstBreakCount = 2, 4
+	// minBreakSilence exceeds the time for which a radio is deaf after a change of channel.
+	minBreakSilence = 300 * time.Millisecond
+)
+
+// laneState describes the segments that are in flight in one lane.
+type laneState struct {
+	segmentCount, airBytes int
+	ackDueTime             time.Duration // the earliest of the segments
+	last                   *segment
+	// restartTime is that of the latest acknowledged or repeated segment, from which the timeout runs at the earliest.
+	restartTime      time.Duration
+	backoffCount     int
+	unrequestedBytes int // since the latest request of an immediate acknowledgement
+}
+
+func (l *laneState) addSegment(added *segment) {
+	if l.segmentCount == 0 {
+		l.ackDueTime, l.last = mesh.Never, added
+	}
+	if added.packetNumber > l.last.packetNumber {
+		l.last = added
+	}
+	l.segmentCount, l.airBytes, l.ackDueTime = l.segmentCount+1, l.airBytes+added.getAirBytes(), min(l.ackDueTime, added.getAckDueTime())
+}
+
+func (b *burstTransport) processBody(content *body, _ int) {
+	if content.flags&flagAck == 0 {
+		return
+	}
+	now, s, ack := b.local.now, &b.session.sender, &content.ack
+	echoTime := ack.getEchoTime(now)
+	var arrivedNumbers [laneCount]uint32 // the highest packet number that has arrived
+	sampleLane, sampleNumber, bulkBytes := laneVoice, uint32(0), 0
+	s.window = slices.DeleteFunc(s.window, func(sent *segment) bool {
+		if !ack.contains(sent.sequence) {
+			return false
+		}
+		if sent.isLost {
+			s.lostCount--
+		}
+		if (sent.sentTime-echoTime).Abs() < timestampUnit && sent.packetNumber > sampleNumber {
+			sampleLane, sampleNumber = sent.lane, sent.packetNumber
+		}
+		arrivedNumbers[sent.lane] = max(arrivedNumbers[sent.lane], sent.packetNumber)
+		if sent.lane == laneBulk {
+			bulkBytes += sent.getAirBytes()
+		}
+		b.segmentLoss *= 1 - packetLossWeight
+		b.releaseSegment(sent)
+		return true
+	})
+	b.updateLanes(&arrivedNumbers)
+	if !b.local.mayHaveWrappedDelays && ack.holdTime < maxTimestampDifference && (sampleNumber != 0 || b.isProbing) {
+		sample := now - echoTime - ack.holdTime
+		b.delays[sampleLane].addSample(sample, 4)
+		b.radio.contention.delays[sampleLane].addSample(sample, 16)
+	}
+	if bulkBytes > 0 {
+		b.measureBurst(bulkBytes, now-ack.holdTime)
+	}
+	b.probeSeries, b.ackTime = probeSeries{}, now
+	if len(s.window) > 0 || b.hasBacklog() {
+		b.serveBy(now)
+	}
+}
+
+// updateLanes marks the segments that precede arrivedNumbers in their lanes as lost, and summarizes the others.
+func (b *burstTransport) updateLanes(arrivedNumbers *[laneCount]uint32) {
+	s := &b.session.sender
+	for index := range s.lanes {
+		l := &s.lanes[index]
+		l.segmentCount, l.airBytes, l.last = 0, 0, nil
+		if arrivedNumbers[index] != 0 {
+			l.restartTime, l.backoffCount = b.local.now+promptAckDelay, 0
+		}
+	}
+	for _, sent := range s.window {
+		switch {
+		case sent.isLost:
+		case sent.packetNumber < arrivedNumbers[sent.lane]:
+			sent.isLost = true
+			s.lostCount++
+			b.segmentLoss += (1 - b.segmentLoss) * packetLossWeight
+		default:
+			s.lanes[sent.lane].addSegment(sent)
+		}
+	}
+}
+
+func (b *burstTransport) resendLostSegments() {
+	s := &b.session.sender
+	for index := 0; s.lostCount > 0; index++ {
+		if lost := s.window[index]; lost.isLost {
+			b.local.countEvent("link_retransmissions")
+			b.sendOnLane(lost, lost.lane, min(lost.ackDelay, minBatchAckDelay))
+		}
+	}
+}
+
+// getLaneTimeout returns the time in which a packet of selected is usually answered.
+func (b *burstTransport) getLaneTimeout(selected lane) time.Duration {
+	timeout := max(b.delays[selected].getTimeout(), b.delays[laneVoice].getTimeout())
+	if timeout == 0 {
+		timeout = initialLaneTimeout
+	}
+	return max(timeout, b.radio.contention.delays[selected].getTimeout(), minLaneTimeout) + 2*b.lag
+}
+
+// runTimers acts on overdue acknowledgements, and returns when it must run again.
+func (b *burstTransport) runTimers() time.Duration {
+	now, dueTime := b.local.now, mesh.Never
+	for index := range laneCount {
+		l := &b.session.sender.lanes[index]
+		if l.segmentCount == 0 || b.isProbing {
+			continue
+		}
+		startTime, timeout := max(l.ackDueTime, l.restartTime), b.getLaneTimeout(index)
+		switch timeoutTime := startTime + timeout<<l.backoffCount; {
+		case now < timeoutTime:
+			dueTime = min(dueTime, timeoutTime)
+		case b.ackTime > now-timeout: // the link works
+			b.repeatLastSegment(l)
+			dueTime = min(dueTime, now+timeout<<l.backoffCount)
+		default:
+			b.startProbing()
+		}
+	}
+	if b.isProbing {
+		return b.runProbes()
+	}
+	return dueTime
+}
+
+// repeatLastSegment keeps the segment's packet number, because either transmission may cause its acknowledgement.
+func (b *burstTransport) repeatLastSegment(l *laneState) {
+	b.local.countEvent("link_timeout_retransmissions")
+	l.restartTime, l.backoffCount = b.local.now, min(l.backoffCount+1, maxBackoffCount)
+	l.last.ackDelay = 0
+	b.sendContent(l.last)
+}
+
+func (b *burstTransport) runProbes() time.Duration {
+	now := b.local.now
+	if b.isUp && b.isBroken() {
+		b.local.table.broken = append(b.local.table.broken, b.Neighbor)
+		return now
+	}
+	if now < b.probeTime {
+		return b.probeTime
+	}
+	if b.probeCount >= resumeProbeCount { // the answer moves both ends to the radio that carried it
+		b.address = b.addresses.selectNextAddress(now, b.address)
+	}
+	if voice := &b.session.sender.lanes[laneVoice]; voice.segmentCount > 0 && b.probeCount == 0 {
+		b.repeatLastSegment(voice)
+	} else {
+		b.local.countEvent("link_probes")
+		b.sendBarePacket(flagAckNow, laneVoice)
+	}
+	b.probeCount++
+	b.silentProbeCount++
+	timeout := b.getLaneTimeout(laneVoice)
+	if !b.isUp || b.probeCount > burstStallCount {
+		timeout = max(timeout, maxProbeInterval*2/3)
+	}
+	b.probeTime = now + timeout
+	if !b.isUp && b.probeCount >= resumeProbeCount+max(len(b.addresses)-1, 0) {
+		b.probeSeries = probeSeries{}
+		return mesh.Never
+	}
+	return b.probeTime
+}
+
+func (b *burstTransport) isStalled() bool {
+	return b.silentProbeCount > burstStallCount && b.local.now-b.seriesTime >= b.getStall()
+}
+
+func (b *burstTransport) isBroken() bool {
+	elapsed := b.local.now - b.seriesTime - 2*b.getStall()
+	isSilent := b.silentProbeCount >= burstBreakCount && b.local.now >= b.probeTime && elapsed >= minBreakSilence
+	return isSilent || b.probeCount >= 2*burstBreakCount && elapsed >= minBreakSilence
+}

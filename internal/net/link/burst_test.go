@@ -1,0 +1,86 @@
+package link
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/net/radio"
+)
+
+// frameKey identifies the packets that a radio could join into one frame.
+type frameKey struct {
+	source   mesh.NodeID
+	time     time.Duration
+	category radio.Category
+}
+
+// newContendedFixture returns two drones and a handheld whose surveys report busyShare, and their data packets by frame.
+func newContendedFixture(t *testing.T, busyShare float64) (*fixture, map[frameKey]int) {
+	f, frames := newConnectedFixture(t, fixtureOptions{droneCount: 2, handheldCount: 1, hasSurvey: true}), map[frameKey]int{}
+	f.otherBusyShare = busyShare
+	f.run(4 * time.Second)
+	f.observeSend = func(source mesh.NodeID, _ radio.Address, data []byte, marking radio.Marking) {
+		if data[0] == packetData {
+			frames[frameKey{source, f.now, marking.Category}]++
+		}
+	}
+	return f, frames
+}
+
+func (f *fixture) measureDatagram(source, destination mesh.NodeID, class mesh.Class) time.Duration {
+	receiver := f.getNode(destination)
+	receiver.received = nil
+	require.True(f, f.getNode(source).sendTo(destination, class, []byte("datagram")))
+	return f.runUntil(2*time.Second, func() bool { return len(receiver.received) > 0 })
+}
+
+func TestHoldFollowsTheContention(t *testing.T) {
+	const transitTime = 20 * millisecond
+	for _, c := range []struct {
+		busyShare float64
+		source    mesh.NodeID
+		class     mesh.Class
+		hold      time.Duration
+	}{
+		{0, d(1), mesh.ClassMessage, 0},
+		{0, h(0), mesh.ClassDeferred, 0},
+		{0.9, d(1), mesh.ClassUrgent, 0},
+		{0.9, d(1), mesh.ClassMessage, 250 * millisecond},
+		{0.9, d(1), mesh.ClassDeferred, 250 * millisecond},
+		{0.9, d(1), mesh.ClassBackground, time.Second},
+		{0.9, h(0), mesh.ClassMessage, 60 * millisecond},
+		{0.9, h(0), mesh.ClassDeferred, 500 * millisecond},
+	} {
+		f, _ := newContendedFixture(t, c.busyShare)
+		latency := f.measureDatagram(c.source, d(0), c.class)
+		assert.True(t, latency >= c.hold && latency < c.hold+transitTime, "%+v: latency %v", c, latency)
+		assert.Equal(t, c.class, f.getNode(d(0)).received[0].class)
+	}
+}
+
+func TestMessagesAndAcknowledgementsShareFramesOnAContendedChannel(t *testing.T) {
+	const messageCount = 250
+	f, frames := newContendedFixture(t, 0.9)
+	for number := range messageCount {
+		f.getNode(d(0)).sendTo(d(1), mesh.ClassMessage, makeNumberedDatagram(number, 100))
+		f.getNode(d(1)).sendTo(d(0), mesh.ClassMessage, makeNumberedDatagram(number, 100))
+		f.run(20 * millisecond)
+	}
+	f.run(time.Second)
+	assert.Len(t, f.getNode(d(0)).received, messageCount)
+	assert.Len(t, f.getNode(d(1)).received, messageCount)
+	assert.LessOrEqual(t, len(frames), 2*21, "each end sends one frame in 250 ms")
+}
+
+func TestUrgentDatagramTakesTheHeldOnesAlong(t *testing.T) {
+	f, frames := newContendedFixture(t, 0.9)
+	f.getNode(d(0)).sendTo(d(1), mesh.ClassMessage, []byte("held"))
+	f.run(50 * millisecond)
+	f.measureDatagram(d(0), d(1), mesh.ClassUrgent)
+	assert.Len(t, f.getNode(d(1)).received, 2)
+	assert.Len(t, frames, 1)
+}
