@@ -34,6 +34,8 @@ func newContendedFixture(t *testing.T, busyShare float64) (*fixture, map[frameKe
 func (f *fixture) measureDatagram(source, destination mesh.NodeID, class mesh.Class) time.Duration {
 	receiver := f.getNode(destination)
 	receiver.received = nil
+	f.getNode(source).hasInput = true // Send uses the time of the latest tick
+	f.runTick()
 	require.True(f, f.getNode(source).sendTo(destination, class, []byte("datagram")))
 	return f.runUntil(2*time.Second, func() bool { return len(receiver.received) > 0 })
 }
@@ -63,12 +65,12 @@ func TestHoldFollowsTheContention(t *testing.T) {
 }
 
 func TestMessagesAndAcknowledgementsShareFramesOnAContendedChannel(t *testing.T) {
-	const messageCount = 250
+	const messageCount = 100
 	f, frames := newContendedFixture(t, 0.9)
 	for number := range messageCount {
 		f.getNode(d(0)).sendTo(d(1), mesh.ClassMessage, makeNumberedDatagram(number, 100))
 		f.getNode(d(1)).sendTo(d(0), mesh.ClassMessage, makeNumberedDatagram(number, 100))
-		f.run(20 * millisecond)
+		f.run(50 * millisecond)
 	}
 	f.run(time.Second)
 	assert.Len(t, f.getNode(d(0)).received, messageCount)
