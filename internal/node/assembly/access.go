@@ -7,6 +7,7 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/net/access"
+	"github.com/vuhara/swarmnet/internal/net/link"
 	"github.com/vuhara/swarmnet/internal/net/radio"
 )
 
@@ -44,6 +45,7 @@ func (t DeviceTuning) getAccessSettings(channel radio.ChannelInfo) radio.Setting
 		Channel: channel.Number, WidthMHz: cmp.Or(t.WidthMHz, 20), PowerDBm: cmp.Or(t.PowerDBm, channel.MaxPowerDBm), MinSignalDBm: t.MinSignalDBm,
 		CoverageClass: cmp.Or(t.CoverageClass, accessCoverageClass), RTSThresholdBytes: t.RTSThresholdBytes, RateMask: t.RateMask,
 	}
+	settings.Windows = link.GetContentionWindows(radio.RoleAccess)
 	if t.MinWindowSlots != 0 {
 		settings.Windows[radio.CategoryBestEffort] = radio.ContentionWindow{Min: t.MinWindowSlots, Max: max(t.MinWindowSlots, maxWindowSlots)}
 	}
