@@ -96,6 +96,7 @@ func (r *Requester) getStreamDeadline(job *openJob, stream *transfer.Outgoing, d
 
 func (r *Requester) advanceUpload(job *openJob, now time.Duration) {
 	job.timerAt = mesh.Never
+	r.network.PostponeHandover(transfer.SharedStatusInterval) // also while the upload waits for its turn
 	if !job.blob.IsComplete() && r.isDue(job.startedAt+r.getTimeout(job.ingress), now) {
 		job.blob.Release() // the placement may be lost
 	}
