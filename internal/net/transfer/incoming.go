@@ -58,7 +58,7 @@ func (m *Manager) handleChunk(source mesh.NodeID, stream StreamID, index int, ch
 		incoming.heardAt = m.environment.Clock.Now()
 		incoming.chunkAt, incoming.receivedCount = incoming.heardAt, max(incoming.receivedCount, index+1)
 		if incoming.isScheduled {
-			m.uploadRate.bytes += float64(len(chunk))
+			m.uploadRate.addChunk(len(chunk), incoming.heardAt)
 		}
 		incoming.blob.putChunk(index, chunk)
 		m.recoverChunks(incoming)

@@ -42,15 +42,16 @@ type earlyChunk struct {
 
 // Manager runs the streams of one node.
 type Manager struct {
-	environment *mesh.Environment
-	network     mesh.Network
-	outgoing    []*Outgoing // in ascending due time
-	incoming    []*Incoming
-	early       []earlyChunk
-	scratch     wire.Buffer
-	scheduled   []*Incoming // scratch space of grantUploads
-	uploadRate  rateMeter
-	wasShared   bool // see IsShared
+	environment          *mesh.Environment
+	network              mesh.Network
+	outgoing             []*Outgoing // in ascending due time
+	incoming             []*Incoming
+	early                []earlyChunk
+	scratch              wire.Buffer
+	access               channelMeter
+	backoff, contendedAt time.Duration // see contend
+	uploadRate           rateMeter
+	wasShared            bool // see IsShared
 	// DisableParity is link.Tuning.DisableParity.
 	DisableParity bool
 	// DroneBytes and HandheldBytes count the chunks exchanged with drones and with handhelds.

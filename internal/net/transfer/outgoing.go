@@ -188,6 +188,9 @@ func (m *Manager) sendProbe(o *Outgoing, now time.Duration) {
 		o.queuedAt = now
 	}
 	o.sentAt = now
+	if o.grantedCount == 0 {
+		return // the receiver has not accepted the stream, or its grant was lost and its next status repeats it
+	}
 	if hasBacklog && (now-o.chunkAt < maxChunkGap || now-o.probedAt < probeGap) {
 		return // its chunks are still leaving
 	}

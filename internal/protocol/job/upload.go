@@ -54,7 +54,9 @@ func (r *Requester) handlePlacement(job *openJob, plan bid) {
 		job.recordAnswer(job.ingress, plan.refusal, now)
 		job.closeUploads()
 		if job.best = plan; r.transfers.IsShared(job.ingress) { // the start was the round's only offer
-			job.avoided = job.ingress
+			if job.avoided = job.ingress; plan.refusal == ReasonOverloaded && now-job.startedAt > RefusalTimeout/2 {
+				job.refusedRounds += maxOverloadRounds // it has waited for a turn, and no time is left for another
+			}
 			r.closeRound(job, now)
 			return
 		}
@@ -67,6 +69,9 @@ func (r *Requester) handlePlacement(job *openJob, plan bid) {
 		r.getJobBudget(job).RecordSuccess(job.roundCount > 1)
 		job.Timing.Placed = cmp.Or(job.Timing.Placed, now-job.submittedAt)
 		job.best, job.isPlaced = plan, true
+		if r.transfers.IsShared(job.ingress) {
+			job.startedAt = max(job.startedAt, now-r.getUsualDelay(job.ingress)/4) // the plan was made after the wait for a turn
+		}
 		if plan.isDirect && job.secondUpload == nil {
 			job.secondUpload = r.transfers.SendAgain(job.upload, plan.standby)
 			r.countEvent("job_direct_copies")

@@ -1,6 +1,7 @@
 package job
 
 import (
+	"slices"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/audit"
@@ -49,6 +50,7 @@ type Worker struct {
 	// first token in the header.
 	pastTokens ordered.Map[ID, token]
 	tickedAt   time.Duration
+	starts     []*start // that wait for their turn
 }
 
 // NewWorker registers a Worker with the network and with custody.
@@ -81,6 +83,7 @@ func (w *Worker) Tick() {
 		w.beginDrain()
 	}
 	w.pollProgress(now)
+	w.serveStarts(now)
 	if now >= w.updateAt {
 		w.updateTasks(now)
 	}
@@ -333,9 +336,9 @@ func (w *Worker) handleRequesterMessage(incarnation mesh.Incarnation, messageTyp
 			w.sendMessage(id.Requester.ID, best.appendTo(w.beginMessage(typeBid, id)))
 		}
 	case messageType == typeStart:
-		started, stream, links := readSpecification(reader), transfer.StreamID(reader.Uint()), readAccessLinks(reader)
+		received := &start{id: id, specification: readSpecification(reader), stream: transfer.StreamID(reader.Uint()), accessLinks: readAccessLinks(reader)}
 		if reader.Err() == nil {
-			w.admitJob(id, &started, stream, links)
+			w.handleStart(received)
 		}
 	case messageType == typeQuery, messageType == typeRecoveryQuery:
 		w.answerQueries(incarnation, id, reader, messageType == typeRecoveryQuery)
@@ -345,6 +348,8 @@ func (w *Worker) handleRequesterMessage(incarnation mesh.Incarnation, messageTyp
 		if stored := readCorrectionIdentity(id, reader); reader.Err() == nil {
 			w.scheduler.corrections.releaseCorrection(stored.getItemID())
 		}
+	case messageType == typeReceipt && t == nil:
+		w.starts = slices.DeleteFunc(w.starts, func(s *start) bool { return s.id == id })
 	case t == nil:
 	case messageType == typeFetch:
 		if pair := readPair(reader); reader.Err() == nil {

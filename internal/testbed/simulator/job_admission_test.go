@@ -14,7 +14,6 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/history"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/model/scenario"
 )
 
@@ -215,8 +214,7 @@ func TestOverloadedSharedChannelCarriesAdmittedJobs(t *testing.T) {
 	testOverloadedSharedChannel(t, handheldCount, listCarrierSenseOverrides(handheldCount))
 }
 
-func TestKnownIssueHiddenSendersOverloadTheirChannel(t *testing.T) {
-	knownissue.Expect(t, "handhelds that do not hear each other start more uploads than their channel carries")
+func TestHiddenSendersDoNotOverloadTheirChannel(t *testing.T) {
 	testOverloadedSharedChannel(t, 24, sharedChannel)
 }
 
@@ -236,6 +234,7 @@ func testOverloadedSharedChannel(t *testing.T, handheldCount int, overrides []st
 			usefulTime += jobAirtime
 		}
 	}
+	t.Log(usefulTime)
 	require.Greater(t, usefulTime, loadDuration*2/3)
 }
 
