@@ -234,7 +234,6 @@ func testOverloadedSharedChannel(t *testing.T, handheldCount int, overrides []st
 			usefulTime += jobAirtime
 		}
 	}
-	t.Log(usefulTime)
 	require.Greater(t, usefulTime, loadDuration*2/3)
 }
 
