@@ -176,7 +176,7 @@ func (t *candidateTable) getScore(c, reference *candidate, isJoined bool, now ti
 	}
 	s := score{
 		signalDB: min(t.estimateSNR(c, reference, now), maxUsefulSNRDB),
-		loadDB:   10 * math.Log10((1+math.Pow(clientCount/halfRateClientCount, 2))/(1-0.009*float64(c.BusyPercent))),
+		loadDB:   10 * math.Log10((1+clientCount*clientCount/(halfRateClientCount*halfRateClientCount))/(1-0.009*float64(c.BusyPercent))),
 	}
 	if c.reachableCount > 0 && slices.ContainsFunc(t.candidates, func(other *candidate) bool { return 2*c.reachableCount < other.reachableCount }) {
 		s.signalDB -= islandPenaltyDB

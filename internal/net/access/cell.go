@@ -18,10 +18,11 @@ import (
 
 const (
 	// maxNeighborCount bounds the neighboring cells in an Advertisement.
-	maxNeighborCount = 10
+	maxNeighborCount = 12
 	// The resolutions of a neighbor's position in metres, and of its velocity in m/s.
 	positionUnit, velocityUnit = 16, 1
 	switchDelayUnit            = 10 * time.Millisecond
+	ageUnit                    = 250 * time.Millisecond
 )
 
 // Status is the state of one drone's access radio.
@@ -31,13 +32,11 @@ type Status struct {
 	BusyPercent uint8 // of the channel, as the drone senses it
 }
 
-// AppendTo encodes s in three bytes.
-func (s Status) AppendTo(buffer wire.Buffer) wire.Buffer {
+func (s Status) appendTo(buffer wire.Buffer) wire.Buffer {
 	return buffer.Byte(s.Channel).Byte(s.ClientCount).Byte(s.BusyPercent)
 }
 
-// ReadStatus decodes what Status.AppendTo wrote.
-func ReadStatus(reader *wire.Reader) Status {
+func readStatus(reader *wire.Reader) Status {
 	return Status{Channel: reader.Byte(), ClientCount: reader.Byte(), BusyPercent: min(reader.Byte(), 100)}
 }
 
@@ -46,9 +45,14 @@ type Cell struct {
 	Drone mesh.NodeID
 	Status
 	Motion predict.Motion
+	// Time is the local time at which the drone itself announced this.
+	Time time.Duration
+
+	distanceM float64 // from the drone whose table this is
 }
 
-// Advertisement is the part of a drone's beacon from which its handhelds choose their next drone.
+// Advertisement is the part of a drone's beacon from which its handhelds choose their next drone, and from which
+// other drones learn of the cells to which they have no link.
 type Advertisement struct {
 	Cell
 	// SwitchDelay is the time until the drone moves to Cell.Channel, if that is not the channel of the beacon.
@@ -58,27 +62,32 @@ type Advertisement struct {
 
 // AppendTo encodes a without the drone's own ID and motion, which its beacon has already.
 func (a *Advertisement) AppendTo(buffer wire.Buffer, now time.Duration) wire.Buffer {
-	buffer = a.Status.AppendTo(buffer).Size(int(a.SwitchDelay / switchDelayUnit)).Size(len(a.Neighbors))
+	buffer = a.Status.appendTo(buffer).Size(int(a.SwitchDelay / switchDelayUnit)).Size(len(a.Neighbors))
 	for index := range a.Neighbors {
 		neighbor := &a.Neighbors[index]
-		hasPosition := a.Motion.Valid && neighbor.Motion.Valid
-		buffer = neighbor.Status.AppendTo(buffer.Node(neighbor.Drone)).Bool(hasPosition)
-		if hasPosition {
+		// The age is rounded up, so that a cell that drones pass back and forth expires.
+		field, hasPosition := int((now-neighbor.Time)/ageUnit+1)<<1, a.Motion.Valid && neighbor.Motion.Valid
+		buffer = neighbor.Status.appendTo(buffer.Node(neighbor.Drone))
+		if !hasPosition {
+			buffer = buffer.Size(field)
+		} else {
 			position := neighbor.Motion.GetPosition(now)
 			velocity := neighbor.Motion.GetPosition(now + predictionHorizon).Sub(position).Scale(1 / predictionHorizon.Seconds())
-			buffer = buffer.Point(position.Sub(a.Motion.Position), positionUnit).Point(velocity, velocityUnit)
+			buffer = buffer.Size(field|1).Point(position.Sub(a.Motion.Position), positionUnit).Point(velocity, velocityUnit)
 		}
 	}
 	return buffer
 }
 
-// Decode replaces a with what AppendTo wrote on drone, and reuses a.Neighbors.
+// Decode replaces a with what AppendTo wrote on drone, and reuses a.Neighbors. motion.Time is the present time.
 func (a *Advertisement) Decode(reader *wire.Reader, drone mesh.NodeID, motion predict.Motion) {
-	a.Cell = Cell{Drone: drone, Status: ReadStatus(reader), Motion: motion}
+	a.Cell = Cell{Drone: drone, Status: readStatus(reader), Motion: motion, Time: motion.Time}
 	a.SwitchDelay, a.Neighbors = time.Duration(reader.Count(math.MaxUint8))*switchDelayUnit, a.Neighbors[:0]
 	for range reader.Count(maxNeighborCount) {
-		neighbor := Cell{Drone: reader.Node(), Status: ReadStatus(reader), Motion: predict.Motion{Time: motion.Time}}
-		if neighbor.Motion.Valid = reader.Bool(); neighbor.Motion.Valid {
+		neighbor := Cell{Drone: reader.Node(), Status: readStatus(reader), Motion: predict.Motion{Time: motion.Time}}
+		field := reader.Size()
+		neighbor.Time, neighbor.Motion.Valid = motion.Time-time.Duration(field>>1)*ageUnit, field&1 != 0
+		if neighbor.Motion.Valid {
 			neighbor.Motion.Position, neighbor.Motion.Velocity = motion.Position.Add(reader.Point(positionUnit)), reader.Point(velocityUnit)
 		}
 		a.Neighbors = append(a.Neighbors, neighbor)

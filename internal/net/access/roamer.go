@@ -30,6 +30,11 @@ const (
 	maxPostponement = 10 * time.Second
 	// maxBlindJoinCount is the number of consecutive failures after which drones that were not heard alternate with a scan.
 	maxBlindJoinCount = 2
+	// The first scan ends at a drone with firstScanSNRDB, less scanStepDB for each further channel. The drones need a few
+	// seconds to learn of each other, and a handshake on a weak link often fails.
+	firstScanSNRDB, scanStepDB = 16, 2.5
+	// maxStartTime bounds the search for the best drone, after which a handheld counts as settled.
+	maxStartTime = 8 * time.Second
 	// maxHandoverTime is for how long a handheld that has lost its link counts as handing over.
 	maxHandoverTime = 2 * time.Second
 )
@@ -75,6 +80,9 @@ type Roamer struct {
 	listenTime time.Duration // from when the radio hears channel
 	scanIndex  int           // in radio.Channels
 
+	startTime        time.Duration
+	isSettled        bool          // a review has found no much stronger drone
+	scanCount        int           // of channels since the start
 	failureCount     int           // of joins since the latest link or scan
 	solicitationTime time.Duration // of the next one
 	heardTime        time.Duration // of the latest packet on a working link
@@ -88,7 +96,8 @@ type Roamer struct {
 func NewRoamer(environment *mesh.Environment, accessRadio Radio, links Links, getMotion func() *predict.Motion) (*Roamer, error) {
 	now := environment.Clock.Now()
 	r := &Roamer{
-		environment: environment, radio: accessRadio, links: links, deadline: now + dwellTime,
+		environment: environment, radio: accessRadio, links: links, startTime: now,
+		deadline:   now + dwellTime + time.Duration(environment.Random.Float64()*float64(retuneTime)), // handhelds that start together join at different times
 		listenTime: now, scanIndex: -1, switchTime: mesh.Never, handoverDueTime: mesh.Never, postponedUntil: now,
 	}
 	r.table = candidateTable{radio: &r.radio, getMotion: getMotion}
@@ -141,6 +150,11 @@ func (r *Roamer) IsHandingOver() bool {
 	return !isUp
 }
 
+// IsSettled reports whether the handheld has finished its search for a drone after the start.
+func (r *Roamer) IsSettled() bool {
+	return r.isSettled || r.environment.Clock.Now()-r.startTime >= maxStartTime
+}
+
 // Tick runs the timers.
 func (r *Roamer) Tick() {
 	now := r.environment.Clock.Now()
@@ -187,11 +201,16 @@ func (r *Roamer) changeChannel(channel *radio.ChannelInfo, now time.Duration) {
 // findDrone joins the best known drone, or else scans the next channel.
 func (r *Roamer) findDrone(now time.Duration) {
 	r.table.removeExpired(nil, now)
+	minSNRDB := float64(minUsableSNRDB)
+	if r.latest == nil {
+		minSNRDB = max(minSNRDB, firstScanSNRDB-scanStepDB*float64(r.scanCount))
+	}
 	best, _ := r.table.selectBest(r.latest, now, func(c *candidate) bool {
+		maxFailureCount := maxBlindJoinCount
 		if c.isHeard && c.heardTime >= max(r.listenTime, now-maxSilence) {
-			return r.failureCount < 2*maxBlindJoinCount
+			maxFailureCount *= 2
 		}
-		return r.failureCount < maxBlindJoinCount && r.table.estimateSNR(c, r.latest, now) >= minUsableSNRDB
+		return r.failureCount < maxFailureCount && r.table.estimateSNR(c, r.latest, now) >= minSNRDB
 	})
 	if best != nil {
 		r.startJoin(best, now)
@@ -199,6 +218,7 @@ func (r *Roamer) findDrone(now time.Duration) {
 	}
 	r.environment.Counters["access_scanned_channels"]++
 	r.state = stateScanning
+	r.scanCount++
 	r.selectDrone(nil)
 	r.scanIndex = (r.scanIndex + 1) % len(r.radio.Channels)
 	r.changeChannel(&r.radio.Channels[r.scanIndex], now)
@@ -270,6 +290,7 @@ func (r *Roamer) reviewDrone(now time.Duration) {
 	present := r.table.getScore(r.selected, r.selected, true, now)
 	gainDB := bestScore.getTotal() - present.getTotal() - hysteresisDB
 	signalGainDB := min(bestScore.signalDB-present.signalDB-hysteresisDB, gainDB)
+	r.isSettled = r.isSettled || signalGainDB <= 0
 	switch {
 	case gainDB <= 0:
 	case !wasDue && r.environment.Random.Float64() >= max(signalGainDB/certainSignalGainDB, gainDB/certainLoadGainDB):

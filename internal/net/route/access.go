@@ -13,16 +13,17 @@ import (
 // accessControl joins package access to the links and the beacons. Without an access radio to configure, it has
 // neither a server nor a roamer, and a handheld has a link to every drone that it hears.
 type accessControl struct {
+	router    *Router
 	neighbors *neighborTable
 	server    *access.Server // of a drone
 	roamer    *access.Roamer // of a handheld
 
-	advertisement access.Advertisement // the latest that a handheld has received
+	advertisement access.Advertisement // scratch
 	departed      []mesh.NodeID        // the handhelds whose links the next Tick closes
 }
 
-func newAccessControl(config Config, neighbors *neighborTable) (a *accessControl, err error) {
-	a = &accessControl{neighbors: neighbors}
+func newAccessControl(config Config, router *Router) (a *accessControl, err error) {
+	a = &accessControl{router: router, neighbors: router.neighborTable}
 	switch {
 	case config.AccessRadio == nil:
 	case config.Environment.Self.ID.IsDrone():
@@ -49,17 +50,13 @@ func (a *accessControl) runTimers() {
 // accessMarker starts a beacon that has an access part after its motion. A motion starts with 0 or 1.
 const accessMarker = 2
 
-// appendBeacon appends the node's motion, and then a drone's access status for other drones or its advertisement for handhelds.
+// appendBeacon appends the node's motion, and then a drone's advertisement.
 func (a *accessControl) appendBeacon(buffer wire.Buffer, radioInterface link.Interface, now time.Duration) wire.Buffer {
 	if a.server == nil {
 		return appendMotion(buffer, a.GetMotion())
 	}
-	buffer = appendMotion(buffer.Byte(accessMarker), a.GetMotion())
-	if radioInterface == link.InterfaceMesh {
-		return a.server.GetStatus().AppendTo(buffer)
-	}
-	advertisement := a.server.GetAdvertisement()
-	return advertisement.AppendTo(buffer, now)
+	advertisement := a.server.GetAdvertisement(radioInterface == link.InterfaceAccess)
+	return advertisement.AppendTo(appendMotion(buffer.Byte(accessMarker), &advertisement.Motion), now)
 }
 
 // readBeacon reads what appendBeacon wrote, and returns the motion.
@@ -70,15 +67,15 @@ func (a *accessControl) readBeacon(reader *wire.Reader, n *neighbor, now time.Du
 		*reader = afterMarker
 	}
 	motion := readMotion(reader, now)
-	switch {
-	case !hasAccessPart:
-	case a.neighbors.environment.Self.ID.IsDrone():
-		n.accessStatus = access.ReadStatus(reader)
-	default:
+	if hasAccessPart {
 		a.advertisement.Decode(reader, n.id, motion)
-		if reader.Err() == nil && a.roamer != nil {
-			a.roamer.HandleAdvertisement(&a.advertisement, n.reachableCount)
-		}
+	}
+	switch {
+	case !hasAccessPart || reader.Err() != nil || !n.id.IsDrone():
+	case a.server != nil:
+		a.server.HandleAdvertisement(&a.advertisement)
+	case a.roamer != nil:
+		a.roamer.HandleAdvertisement(&a.advertisement, n.reachableCount)
 	}
 	return motion
 }
@@ -103,13 +100,8 @@ func (a *accessControl) GetMotion() *predict.Motion {
 // CountClients implements access.Neighborhood.
 func (a *accessControl) CountClients() int { return len(a.neighbors.getHandhelds()) }
 
-// AppendCells implements access.Neighborhood.
-func (a *accessControl) AppendCells(cells []access.Cell) []access.Cell {
-	for _, n := range a.neighbors.drones {
-		cells = append(cells, access.Cell{Drone: n.id, Status: n.accessStatus, Motion: n.motion})
-	}
-	return cells
-}
+// IsReachable implements access.Neighborhood.
+func (a *accessControl) IsReachable(drone mesh.NodeID) bool { return a.router.IsReachable(drone) }
 
 // GetHeardTime implements access.Links.
 func (a *accessControl) GetHeardTime(drone mesh.NodeID) (heardTime time.Duration, isUp bool) {

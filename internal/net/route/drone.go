@@ -84,6 +84,7 @@ func (d *droneRole) handleLinkDown(n *neighbor) {
 func (d *droneRole) appendBeacon(buffer wire.Buffer, radioInterface link.Interface, now time.Duration) wire.Buffer {
 	budget := int(d.neighbors.layer.GetControlBytesPerSecond(radioInterface) * beaconBudgetSeconds)
 	limit := len(buffer) + min(max(budget, minBeaconBytes), link.MaxBeaconBytes) - beaconReserveBytes
+	limit = min(limit, link.MaxBeaconBytes-beaconReserveBytes/2) // an advertisement of cells may precede
 	buffer = appendEstimate(buffer, d.neighbors.accessPredictor.TakeEstimate()).Bytes(d.status).Size(d.routes.reachableCount)
 	if radioInterface != link.InterfaceMesh {
 		return d.appendMeshLinks(d.appendUnheard(buffer.Node(d.routes.getPartition())), now)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/wire"
-	"github.com/vuhara/swarmnet/internal/net/access"
 	"github.com/vuhara/swarmnet/internal/net/link"
 	"github.com/vuhara/swarmnet/internal/net/predict"
 )
@@ -33,8 +32,6 @@ type neighbor struct {
 	status         []byte
 	reachableCount int         // of drones
 	partition      mesh.NodeID // to handhelds: the lowest of those drones; 0 before its first beacon
-
-	accessStatus access.Status // to drones
 
 	// A neighboring handheld names this drone in its beacons, has it as its anchor, and has been registered by it.
 	isPreferred, isAnchor, isRegistered bool

@@ -80,7 +80,7 @@ func New(config Config) (*Router, error) {
 	} else {
 		r.role = &handheldRole{neighbors: neighbors}
 	}
-	if r.access, err = newAccessControl(config, neighbors); err != nil {
+	if r.access, err = newAccessControl(config, r); err != nil {
 		return nil, fmt.Errorf("configure the access radio: %w", err)
 	}
 	r.forwarder.role = r.role
@@ -112,6 +112,9 @@ func (r *Router) SetStatus(status []byte) {
 // locate every node. A node that hears no drone is ready after five seconds.
 func (r *Router) IsReady() bool {
 	now := r.environment.Clock.Now()
+	if r.access.roamer != nil && !r.access.roamer.IsSettled() {
+		return false
+	}
 	if len(r.drones) == 0 {
 		return now-r.startTime >= isolationTimeout
 	}
