@@ -32,8 +32,15 @@ const (
 	minRetryDelay = 1500 * time.Millisecond
 	// halfRateClientCount is the number of clients that costs a cell 3 dB.
 	halfRateClientCount = 30
-	// islandPenaltyDB applies to a drone that reaches less than half as many drones as another candidate.
-	islandPenaltyDB = 30
+	// unknownLoadDB is assumed for a drone that was heard and never advertised. Its measurement loses signalDecayDB a second.
+	unknownLoadDB, signalDecayDB = 3, 0.2
+	// guessedSNRDB is assumed for an advertised drone without a position or a measurement.
+	guessedSNRDB = 16
+	// Below weakSNRDB, frames fail at any rate, so each decibel counts twice.
+	weakSNRDB = 8
+	// islandPenaltyDB applies to a drone that reaches less than half as many drones as another candidate. The present drone
+	// gets islandDelay to find its routes.
+	islandPenaltyDB, islandDelay = 30, 2 * time.Second
 )
 
 // candidate is what a handheld knows of one drone.
@@ -41,7 +48,8 @@ type candidate struct {
 	Cell
 	channel        *radio.ChannelInfo
 	updateTime     time.Duration
-	reachableCount int // of drones; 0 if unknown
+	address        radio.Address // 0 until it is heard
+	reachableCount int           // of drones; 0 if unknown
 
 	// The averages of its beacons' SNR, and of the amount by which that was below the prediction.
 	snrDB, excessLossDB    float64
@@ -60,6 +68,8 @@ type candidateTable struct {
 	// commonLossDB is the excess loss toward all drones, such as that of a ruin or of their reduced power.
 	commonLossDB    float64
 	lossSampleCount int
+	// connectedTime is when the present drone was last not on an island.
+	connectedTime time.Duration
 }
 
 func (t *candidateTable) findCandidate(drone mesh.NodeID) *candidate {
@@ -142,8 +152,8 @@ func predictSNR(channel *radio.ChannelInfo, mapDistanceM float64) float64 {
 	return getSNRAt1M(channel) - 10*pathLossExponent*math.Log10(math.Hypot(mapDistanceM, flightHeightM))
 }
 
-// estimateSNR returns the SNR of c at predictionHorizon. reference is the present or latest drone, or nil.
-func (t *candidateTable) estimateSNR(c, reference *candidate, now time.Duration) float64 {
+// estimateSNR returns the SNR of c at predictionHorizon.
+func (t *candidateTable) estimateSNR(c *candidate, now time.Duration) float64 {
 	own, isMeasured := t.getMotion(), c.isHeard && now-c.heardTime < candidateLifetime
 	switch {
 	case own.Valid && c.Motion.Valid:
@@ -153,14 +163,15 @@ func (t *candidateTable) estimateSNR(c, reference *candidate, now time.Duration)
 		}
 		return predictSNR(c.channel, getSeparation(own, &c.Motion, now+predictionHorizon)) - lossDB
 	case isMeasured:
-		return c.snrDB
-	case reference == nil:
-		return predictSNR(c.channel, defaultSeparationM)
+		return c.snrDB - signalDecayDB*(now-c.heardTime).Seconds()
 	}
-	// Without positions the direction is unknown. The estimate is optimistic, so that a weak link leads to a measurement.
-	referenceM := math.Pow(10, (getSNRAt1M(reference.channel)-t.commonLossDB-reference.snrDB)/(10*pathLossExponent))
-	separationM := getSeparation(&reference.Motion, &c.Motion, now)
-	return predictSNR(c.channel, max(math.Abs(separationM-referenceM), 0.6*max(separationM, referenceM))) - t.commonLossDB
+	// The guess is high enough for a weak link to lead to a measurement. An old cell has come over many hops.
+	return guessedSNRDB - (c.updateTime - c.Time).Seconds()
+}
+
+// isGuessed reports whether neither positions nor a measurement show the SNR of c.
+func (t *candidateTable) isGuessed(c *candidate, now time.Duration) bool {
+	return (!t.getMotion().Valid || !c.Motion.Valid) && (!c.isHeard || now-c.heardTime >= candidateLifetime)
 }
 
 // score rates a drone in decibels. 6 dB are about twice the throughput.
@@ -168,20 +179,29 @@ type score struct{ signalDB, loadDB float64 }
 
 func (s score) getTotal() float64 { return s.signalDB - s.loadDB }
 
-// getScore rates c for this handheld, which counts among its clients if isJoined is set.
+// getScore rates c for this handheld, which counts among its clients if isJoined is set. reference is
+// its present or latest drone, or nil.
 func (t *candidateTable) getScore(c, reference *candidate, isJoined bool, now time.Duration) score {
 	clientCount := float64(c.ClientCount)
 	if !isJoined {
 		clientCount++
 	}
 	s := score{
-		signalDB: min(t.estimateSNR(c, reference, now), maxUsefulSNRDB),
+		signalDB: min(t.estimateSNR(c, now), maxUsefulSNRDB),
 		loadDB:   10 * math.Log10((1+clientCount*clientCount/(halfRateClientCount*halfRateClientCount))/(1-0.009*float64(c.BusyPercent))),
 	}
-	if c.reachableCount > 0 && slices.ContainsFunc(t.candidates, func(other *candidate) bool { return 2*c.reachableCount < other.reachableCount }) {
+	if c.Channel == 0 {
+		s.loadDB = unknownLoadDB
+	}
+	s.signalDB -= max(weakSNRDB-s.signalDB, 0)
+	if t.isOnIsland(c) && (now-t.connectedTime >= islandDelay || reference == nil || c.reachableCount != reference.reachableCount) {
 		s.signalDB -= islandPenaltyDB
 	}
 	return s
+}
+
+func (t *candidateTable) isOnIsland(c *candidate) bool {
+	return c.reachableCount > 0 && slices.ContainsFunc(t.candidates, func(other *candidate) bool { return 2*c.reachableCount < other.reachableCount })
 }
 
 // selectBest returns the best candidate that isEligible admits, or nil.

@@ -1,6 +1,7 @@
 package access
 
 import (
+	"slices"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
@@ -17,6 +18,8 @@ const (
 	solicitationInterval, joinTimeout = 60 * time.Millisecond, 400 * time.Millisecond
 	// A drone that has been silent for probeSilence has missed two beacons and is probed. After maxSilence it is given up.
 	probeSilence, maxSilence = 560 * time.Millisecond, 850 * time.Millisecond
+	// maxLoneSilence replaces maxSilence if no other drone is expected to give a link that is not weak.
+	maxLoneSilence = 2500 * time.Millisecond
 	// leaveTime lets the notice to the old drone leave the radio's queue, which a change of channel discards.
 	leaveTime = 16 * time.Millisecond
 	// reviewInterval is the mean period at which a handheld compares its drone with the others.
@@ -26,6 +29,8 @@ const (
 	// A review hands over with a probability that reaches 1 at this further gain. All handhelds of a crowd see the same
 	// outdated loads, so a gain in load must move only a few of them at a time.
 	certainSignalGainDB, certainLoadGainDB = 3, 60
+	// guessInterval is the least time between two handovers to drones whose SNR is guessed.
+	guessInterval = 8 * time.Second
 	// maxPostponement bounds how long a due handover waits for the link to become idle.
 	maxPostponement = 10 * time.Second
 	// maxBlindJoinCount is the number of consecutive failures after which drones that were not heard alternate with a scan.
@@ -43,8 +48,8 @@ const (
 type Links interface {
 	// GetHeardTime returns the time of the latest packet of drone, if its link is up.
 	GetHeardTime(drone mesh.NodeID) (heardTime time.Duration, isUp bool)
-	// SolicitLink asks drone for a handshake.
-	SolicitLink(drone mesh.NodeID)
+	// SolicitLink starts a handshake with drone. address is 0 if that is unknown.
+	SolicitLink(drone mesh.NodeID, address radio.Address)
 	// ProbeLink requests an answer from drone.
 	ProbeLink(drone mesh.NodeID)
 	// IsLinkBusy reports whether urgent or bulk data to drone is unacknowledged.
@@ -87,18 +92,19 @@ type Roamer struct {
 	solicitationTime time.Duration // of the next one
 	heardTime        time.Duration // of the latest packet on a working link
 	switchTime       time.Duration // when the selected drone changes its channel, or mesh.Never
+	guessTime        time.Duration // from when a handover may go to a drone whose SNR is guessed
 	postponedUntil   time.Duration
 	handoverDueTime  time.Duration // since when a handover is due, or mesh.Never
 }
 
 // NewRoamer turns the radio on. The scan starts on a random channel, so that handhelds that start together
-// spread over all drones, and continues with the channels of the first drones, which a small swarm has too.
+// spread over all drones. If that is empty, it continues with the channels of the first drones, which a small swarm has too.
 func NewRoamer(environment *mesh.Environment, accessRadio Radio, links Links, getMotion func() *predict.Motion) (*Roamer, error) {
 	now := environment.Clock.Now()
 	r := &Roamer{
 		environment: environment, radio: accessRadio, links: links, startTime: now,
 		deadline:   now + dwellTime + time.Duration(environment.Random.Float64()*float64(retuneTime)), // handhelds that start together join at different times
-		listenTime: now, scanIndex: -1, switchTime: mesh.Never, handoverDueTime: mesh.Never, postponedUntil: now,
+		listenTime: now, scanIndex: -1, switchTime: mesh.Never, handoverDueTime: mesh.Never, postponedUntil: now, guessTime: now,
 	}
 	r.table = candidateTable{radio: &r.radio, getMotion: getMotion}
 	r.channel = &r.radio.Channels[environment.Random.IntN(len(r.radio.Channels))]
@@ -111,12 +117,13 @@ func (r *Roamer) IsSelected(drone mesh.NodeID) bool {
 }
 
 // ObserveBeacon takes the signal level of a beacon, which may be unauthenticated.
-func (r *Roamer) ObserveBeacon(drone mesh.NodeID, signalDBm float64) {
+func (r *Roamer) ObserveBeacon(drone mesh.NodeID, address radio.Address, signalDBm float64) {
 	now, channel := r.environment.Clock.Now(), r.channel
 	if r.IsSelected(drone) {
 		channel = r.selected.channel // which it may have announced
 	}
 	if c := r.table.updateCandidate(drone, channel, now); c != nil {
+		c.address = address
 		r.table.recordSignal(c, signalDBm, now)
 	}
 }
@@ -128,7 +135,13 @@ func (r *Roamer) HandleAdvertisement(advertisement *Advertisement, reachableCoun
 	for index := range advertisement.Neighbors {
 		r.table.recordCell(&advertisement.Neighbors[index], reachableCount, now)
 	}
-	if r.IsSelected(advertisement.Drone) && r.selected.channel != r.channel {
+	if !r.IsSelected(advertisement.Drone) {
+		return
+	}
+	if !r.table.isOnIsland(r.selected) {
+		r.table.connectedTime = now
+	}
+	if r.selected.channel != r.channel {
 		r.switchTime = now + advertisement.SwitchDelay
 	}
 }
@@ -210,7 +223,7 @@ func (r *Roamer) findDrone(now time.Duration) {
 		if c.isHeard && c.heardTime >= max(r.listenTime, now-maxSilence) {
 			maxFailureCount *= 2
 		}
-		return r.failureCount < maxFailureCount && r.table.estimateSNR(c, r.latest, now) >= minSNRDB
+		return r.failureCount < maxFailureCount && r.table.estimateSNR(c, now) >= minSNRDB
 	})
 	if best != nil {
 		r.startJoin(best, now)
@@ -220,6 +233,9 @@ func (r *Roamer) findDrone(now time.Duration) {
 	r.state = stateScanning
 	r.scanCount++
 	r.selectDrone(nil)
+	if r.scanIndex < 0 && r.latest == nil && len(r.table.candidates) > 0 { // the swarm uses this channel, so probably the next one too
+		r.scanIndex = slices.Index(r.radio.Channels, *r.channel)
+	}
 	r.scanIndex = (r.scanIndex + 1) % len(r.radio.Channels)
 	r.changeChannel(&r.radio.Channels[r.scanIndex], now)
 	r.deadline = max(now, r.listenTime) + dwellTime
@@ -248,7 +264,7 @@ func (r *Roamer) advanceJoin(now time.Duration) {
 		r.findDrone(now)
 	case now >= r.solicitationTime:
 		r.solicitationTime = now + solicitationInterval
-		r.links.SolicitLink(r.selected.Drone)
+		r.links.SolicitLink(r.selected.Drone, r.selected.address)
 	}
 }
 
@@ -262,7 +278,7 @@ func (r *Roamer) superviseLink(now time.Duration) {
 		r.heardTime = max(r.heardTime, heardTime)
 	}
 	switch silence := now - r.heardTime; {
-	case silence >= maxSilence:
+	case silence >= maxSilence && (silence >= maxLoneSilence || r.hasAlternative(now)):
 		r.environment.Counters["access_drones_lost"]++
 		r.selected.recordFailure(now)
 		r.findDrone(now)
@@ -271,6 +287,12 @@ func (r *Roamer) superviseLink(now time.Duration) {
 	case now >= r.deadline && isUp:
 		r.reviewDrone(now)
 	}
+}
+
+func (r *Roamer) hasAlternative(now time.Duration) bool {
+	return slices.ContainsFunc(r.table.candidates, func(c *candidate) bool {
+		return c != r.selected && now >= c.retryTime && r.table.estimateSNR(c, now) >= min(r.selected.snrDB, weakSNRDB)
+	})
 }
 
 // reviewDrone starts a handover if another drone is better and the link is idle.
@@ -283,7 +305,9 @@ func (r *Roamer) reviewDrone(now time.Duration) {
 	r.handoverDueTime = mesh.Never
 	r.deadline = now + time.Duration((0.5+r.environment.Random.Float64())*float64(reviewInterval))
 	r.table.removeExpired(r.selected, now)
-	best, bestScore := r.table.selectBest(r.selected, now, func(c *candidate) bool { return c != r.selected })
+	best, bestScore := r.table.selectBest(r.selected, now, func(c *candidate) bool {
+		return c != r.selected && (now >= r.guessTime || !r.table.isGuessed(c, now))
+	})
 	if best == nil {
 		return
 	}
@@ -298,6 +322,9 @@ func (r *Roamer) reviewDrone(now time.Duration) {
 		r.handoverDueTime, r.deadline = now, now
 	default:
 		r.environment.Counters["access_handovers"]++
+		if r.table.isGuessed(best, now) {
+			r.guessTime = now + guessInterval
+		}
 		r.state, r.next, r.deadline = stateLeaving, best, now+leaveTime
 		r.links.AnnounceLeave(r.selected.Drone)
 	}

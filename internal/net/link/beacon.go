@@ -142,7 +142,7 @@ func (l *localNode) receiveBeacon(packet *radio.Packet) bool {
 		return true // for another interface on a shared radio
 	}
 	if l.selector != nil {
-		if l.selector.ObserveBeacon(id, packet.SignalDBm); !l.selector.IsSelected(id) {
+		if l.selector.ObserveBeacon(id, packet.Source, packet.SignalDBm); !l.selector.IsSelected(id) {
 			return true
 		}
 	}

@@ -12,16 +12,20 @@ import (
 // other drone learns of it. Both methods are called from Receive.
 type Selector interface {
 	// ObserveBeacon takes the signal level of a drone's beacon, before that is authenticated.
-	ObserveBeacon(drone mesh.NodeID, signalDBm float64)
+	ObserveBeacon(drone mesh.NodeID, address radio.Address, signalDBm float64)
 	IsSelected(drone mesh.NodeID) bool
 }
 
 // SetSelector makes a handheld ignore the drones that selector does not select.
 func (l *Layer) SetSelector(selector Selector) { l.selector = selector }
 
-// SolicitLink asks drone for a handshake. The request is a broadcast, because its address may be unknown.
-func (l *Layer) SolicitLink(drone mesh.NodeID) {
+// SolicitLink starts a handshake with drone. If its address is 0 for unknown, a broadcast asks for it.
+func (l *Layer) SolicitLink(drone mesh.NodeID, address radio.Address) {
 	if n := l.table.neighbors[drone]; n != nil && (n.isUp || n.initiation != nil) {
+		return
+	}
+	if address != 0 {
+		l.handshaker.requestHandshake(drone, address)
 		return
 	}
 	l.handshaker.sendBulletin(radio.BroadcastAccess, l.keyring.GetEnrollment(l.self))

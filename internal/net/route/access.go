@@ -8,6 +8,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/net/access"
 	"github.com/vuhara/swarmnet/internal/net/link"
 	"github.com/vuhara/swarmnet/internal/net/predict"
+	"github.com/vuhara/swarmnet/internal/net/radio"
 )
 
 // accessControl joins package access to the links and the beacons. Without an access radio to configure, it has
@@ -112,7 +113,9 @@ func (a *accessControl) GetHeardTime(drone mesh.NodeID) (heardTime time.Duration
 }
 
 // SolicitLink implements access.Links.
-func (a *accessControl) SolicitLink(drone mesh.NodeID) { a.neighbors.layer.SolicitLink(drone) }
+func (a *accessControl) SolicitLink(drone mesh.NodeID, address radio.Address) {
+	a.neighbors.layer.SolicitLink(drone, address)
+}
 
 // ProbeLink implements access.Links.
 func (a *accessControl) ProbeLink(drone mesh.NodeID) {
