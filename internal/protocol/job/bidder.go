@@ -52,6 +52,7 @@ func (b *bidder) planJob(id ID, s *specification, accessLinks []accessLink) *pla
 		p.planProbe(now, requester)
 	}
 	switch {
+	case p.isShared: // the order of the starts favors infrequent requesters
 	case hasCompetitor && s.isFrequent && now < b.reservedUntil:
 		p.extraWait += reservedUploadCount * min(p.own.access.backlog, p.own.access.airtime)
 	case hasCompetitor && s.isFrequent:

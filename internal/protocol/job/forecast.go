@@ -45,6 +45,9 @@ func (r *Requester) decideAdmission(job *openJob, now time.Duration) {
 		r.sendQueries(job, job.involvedDrones)
 	}
 	queryTime := min(minQueryTimeout+r.getUsualDelay(job.ingress), RefusalTimeout/2)
+	if r.transfers.IsShared(job.ingress) {
+		queryTime = min(queryTime, maxSharedQueryTime)
+	}
 	if job.phase != phaseUploading && job.phase != phaseWaiting || !r.isDue(refuseAt-queryTime, now) {
 		return
 	}

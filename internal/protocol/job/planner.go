@@ -274,6 +274,10 @@ func (p *planner) predictDelays(holder, partner *load, second *transferPlan, exe
 	unqueued := max(second.airtime+tail, scaleDuration(second.airtime, p.estimate.getLeadShare())+work)
 	radioWait := max(0, second.finish-second.airtime)
 	executionWait := max(0, executed-unqueued-radioWait) + overrun
+	if p.isShared { // the job has had its wait for the radio, and the rest is measured
+		executionWait += radioWait + p.extraWait
+		return delays{service: unqueued + p.roundTrip, disk: max(p.own.syncDelay, partner.syncDelay), execution: executionWait, lag: p.own.getLagDelay(partner.lag)}
+	}
 	// No refusal can correct the plan after RefusalTimeout, so from then on it does not count on transfers overlapping.
 	radioWait = max(radioWait, scaleDuration(min(second.backlog, second.backlog+second.airtime-min(p.uploadWithin, RefusalTimeout)), unverifiedBacklogWeight))
 	radioWait = scaleDuration(scaleDuration(radioWait, p.radioFactor)+p.extraWait, 1+pressureWeight*p.own.uploadPressure)

@@ -35,6 +35,8 @@ const (
 	typeVerdict           // drone to the job's other drones: its build ID, the digest of its output, which a third scan has confirmed, and its parts
 	typeCorrection        // drone: a Correction
 	typeCorrectionReceipt // requester: the state and the drone of a Correction that it has stored
+	// On a shared channel, a holder that did not take the upload would have to look its requester up.
+	typeRelayedReport // holder to its partner, and that drone to the requester: the job ID, the holder and its report
 )
 
 func (id ID) appendTo(buffer wire.Buffer) wire.Buffer {

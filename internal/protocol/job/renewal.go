@@ -67,7 +67,7 @@ func (k *leaseKeeper) renewLease(t *task, now time.Duration) *leaseEntry {
 		extension := max(0, min((entry.finish-t.whole.Total-ready)/renewalsPerWait, limit)-interval)
 		interval, entry.duration = interval+extension, duration+extension*5/4
 	} else if !t.isAnswered && now-t.partnerHeardAt < interval {
-		interval /= 4 // the standby may not have known the job yet
+		interval = max(interval/4, k.getProfile(t.copy.GetPartner()).maxHold) // the standby may not have known the job yet
 	}
 	t.renewedAt, t.renewAt = now, now+min(interval, maxUnansweredInterval)
 	k.scheduleUpdate(t.renewAt)
@@ -126,6 +126,10 @@ func (k *leaseKeeper) handleLease(origin mesh.NodeID, echo time.Duration, reader
 			continue
 		}
 		k.setLease(t, echo+answer.duration, now)
+		if !t.isAnswered && k.transfers.IsShared(origin) {
+			interval, _ := k.getLeaseTimes(t)
+			t.renewAt = max(t.renewAt, echo+interval) // the early repetition is not needed
+		}
 		t.partnerHeardAt, t.isAnswered, t.renewAt = now, true, max(t.renewAt, t.leaseUntil-maxUnansweredInterval*5/4)
 		switch {
 		case !t.isDivisionOpen() || answer.takesBoth && t.keepsExecution(): // the claim may have crossed the start

@@ -89,6 +89,9 @@ func (r *reporter) sendReport(t *task) {
 
 // reportStorage reports that both drones have synced t's input. That is not urgent until the job might be refused.
 func (r *reporter) reportStorage(t *task) {
+	if r.reportsThroughPartner(t) {
+		return // the partner reports that itself
+	}
 	class := mesh.ClassUrgent
 	if r.getNow()-t.createdAt < t.uploadWithin/2 {
 		class = r.getProfile(t.id.Requester.ID).deferrableClass
@@ -131,7 +134,11 @@ func (r *reporter) sendReportWithin(t *task, maxResultBytes int, class mesh.Clas
 		pendingBytes := r.config.Transfers.GetPendingBytes(func(peer mesh.NodeID) bool { return peer == partner.Peer.ID })
 		sent.finish = max(sent.finish, partner.GetAirtime(pendingBytes))
 	}
-	r.sendInClass(t.id.Requester.ID, class, sent.appendTo(r.beginMessage(typeReport, t.id)))
+	if r.reportsThroughPartner(t) {
+		r.sendInClass(t.copy.GetPartner(), class, sent.appendTo(r.beginMessage(typeRelayedReport, t.id).Node(r.self)))
+	} else {
+		r.sendInClass(t.id.Requester.ID, class, sent.appendTo(r.beginMessage(typeReport, t.id)))
+	}
 }
 
 // publishResult sends the result to the requester. The input must be confirmed on two drones first (promise P1).

@@ -219,6 +219,9 @@ func (r *Requester) getPublicationDelay(job *openJob) time.Duration {
 func (r *Requester) handleDatagram(origin mesh.Peer, payload []byte) {
 	reader := wire.NewReader(payload)
 	messageType, id := reader.Byte(), readID(reader)
+	if messageType == typeRelayedReport && origin.ID.IsDrone() {
+		messageType, origin = typeReport, mesh.Peer{ID: reader.Node()}
+	}
 	if !origin.ID.IsDrone() || id.Requester.ID != r.environment.Self.ID {
 		return
 	}

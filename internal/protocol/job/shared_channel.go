@@ -19,6 +19,9 @@ const (
 	copyDistanceCost = 80 * time.Millisecond
 	// minPartnerTimeout is the least silence after which a partner that owes an answer is replaced.
 	minPartnerTimeout = 250 * time.Millisecond
+	// maxSharedQueryTime bounds how long before RefusalTimeout the last forecast is requested. A slow link would otherwise
+	// make every slow job add queries to the congestion.
+	maxSharedQueryTime = 300 * time.Millisecond
 	// maxPartnerReplacements bounds the further copies that a congested channel can cause for one job.
 	maxPartnerReplacements = 2
 )
@@ -55,6 +58,18 @@ func (r *Requester) getSharedStreamTimeout(job *openJob, drone mesh.NodeID) time
 		return 0
 	}
 	return presenceFactor*transfer.SharedStatusInterval + r.getTimeout(drone)
+}
+
+// reportsThroughPartner reports whether t's partner has taken the upload, and is likely to be the shortest path to the
+// requester. A repeated report is routed instead.
+func (d *taskTable) reportsThroughPartner(t *task) bool {
+	partner := t.copy.GetPartner()
+	if t.copy.IsPrimary() || t.token.drone != d.self || !t.isAnswered || t.isReportRepeated || !d.transfers.IsShared(partner) {
+		return false
+	}
+	_, hearsRequester := d.network.GetLink(t.id.Requester.ID)
+	link, isLinked := d.network.GetLink(partner)
+	return !hearsRequester && isLinked && !link.IsSuspect
 }
 
 // replaceSilentPartner sends the second copy of a job that is not yet stored to another neighbor, if its partner owes an

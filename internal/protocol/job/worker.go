@@ -305,6 +305,10 @@ func (w *Worker) handleDroneMessage(origin mesh.NodeID, messageType byte, reader
 		if t != nil && t.role == roleHolder && stripCount > 0 && stripCount == t.standbyStrips && len(output) <= MaxOutputBytes {
 			w.scheduler.addPartOutput(t, standbyPart, output, w.getNow())
 		}
+	case typeRelayedReport:
+		if id, holder := readID(reader), reader.Node(); reader.Err() == nil && holder == origin {
+			w.sendMessage(id.Requester.ID, append(w.beginMessage(typeRelayedReport, id).Node(holder), reader.Rest()...))
+		}
 	case typeRenewal:
 		w.leases.handleRenewal(origin, reader.Duration(), reader)
 	case typeLease:
