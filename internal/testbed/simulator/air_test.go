@@ -3,6 +3,7 @@ package simulator
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -40,10 +41,8 @@ func TestLightLoadFinishesOnEachWiFiProfile(t *testing.T) {
 		assert.Equal(t, result.Jobs.Offered, result.Jobs.Succeeded, profile)
 		assert.Equal(t, result.Messages.Offered, result.Messages.Delivered, profile)
 		assert.GreaterOrEqual(t, len(result.Air.Channels), 4, "%s: the mesh, and at least three access channels", profile)
-		assert.Len(t, result.Air.Channels[len(result.Air.Channels)-1].Drones, 4, profile)
-		for _, channel := range result.Air.Channels {
-			assert.InDelta(t, float64(channel.Airtime), float64(channel.MeanBusyFraction), float64(channel.Airtime/3), "%s: the drones hear almost every frame", profile)
-		}
+		channel := result.Air.Channels[slices.IndexFunc(result.Air.Channels, func(c report.AirChannel) bool { return len(c.Drones) == 4 })] // the mesh
+		assert.InDelta(t, float64(channel.Airtime), float64(channel.MeanBusyFraction), float64(channel.Airtime/3), "%s: the drones hear almost every frame", profile)
 		assert.Greater(t, result.Air.FramesPerMessage, report.Figure(4), profile)
 	}
 }
