@@ -131,7 +131,11 @@ func readSummaries(reader *wire.Reader) (summaries []summary) {
 func (p *port) sendSummaries(destination mesh.NodeID, kind byte, summaries []summary) {
 	for part := range slices.Chunk(summaries, maxSummaryCount) {
 		isUrgent := slices.ContainsFunc(part, func(s summary) bool { return s.isUrgent })
-		p.sendDatagram(destination, isUrgent, appendSummaries(p.beginDatagram(kind), part))
+		if datagram := appendSummaries(p.beginDatagram(kind), part); slices.ContainsFunc(part, func(s summary) bool { return s.verdict != verdictDelivered }) {
+			p.sendDatagram(destination, isUrgent, datagram)
+		} else {
+			p.sendConfirmation(destination, isUrgent, datagram)
+		}
 	}
 }
 
@@ -147,7 +151,7 @@ type report struct {
 
 func (p *port) sendReport(destination mesh.NodeID, isUrgent bool, r report) {
 	datagram := appendID(p.beginDatagram(kindProgress), r.id).Node(r.partner).Bytes(r.delivered).Duration(r.interval)
-	p.sendDatagram(destination, isUrgent, appendFeedbackTimeout(datagram, r.feedbackTimeout))
+	p.sendConfirmation(destination, isUrgent, appendFeedbackTimeout(datagram, r.feedbackTimeout))
 }
 
 // readReport returns the zero report, whose ID no message has, if the datagram is malformed.

@@ -89,8 +89,21 @@ func (p *port) drawDelay(limit time.Duration) time.Duration {
 func (p *port) beginDatagram(kind byte) wire.Buffer { return p.buffer[:0].Byte(kind) }
 
 func (p *port) sendDatagram(destination mesh.NodeID, isUrgent bool, datagram wire.Buffer) bool {
+	return p.sendInClass(destination, selectClass(isUrgent), datagram)
+}
+
+// sendConfirmation sends a datagram that delays no delivery. An ordinary one waits for another frame on a contended access link.
+func (p *port) sendConfirmation(destination mesh.NodeID, isUrgent bool, datagram wire.Buffer) {
+	class := selectClass(isUrgent)
+	if _, isLinked := p.network.GetLink(destination); !isUrgent && (p.Self.ID.IsHandheld() || destination.IsHandheld() && isLinked) {
+		class = mesh.ClassDeferred
+	}
+	p.sendInClass(destination, class, datagram)
+}
+
+func (p *port) sendInClass(destination mesh.NodeID, class mesh.Class, datagram wire.Buffer) bool {
 	p.buffer = datagram
-	isSent := p.network.Send(destination, mesh.ProtocolMessage, selectClass(isUrgent), datagram)
+	isSent := p.network.Send(destination, mesh.ProtocolMessage, class, datagram)
 	if !isSent {
 		p.Counters["message_sends_refused"]++
 	}

@@ -36,7 +36,7 @@ func (c *Custodian) HandleThirdCopy(copied *custody.Copy) {
 func (h *heldMessage) sendThirdCopyNotice() {
 	c, sender := h.custodian, h.id.Sender.ID
 	if c.dispatcher.isReachable(sender) {
-		c.sendDatagram(sender, h.isMayday, appendID(c.beginDatagram(kindThirdCopy), h.id))
+		c.sendConfirmation(sender, h.isMayday, appendID(c.beginDatagram(kindThirdCopy), h.id))
 		h.notice.sentCount++
 	}
 	c.timers.ScheduleAfter(&h.notice.timer, c.ComputeBackoff(max(maxPathTimeout, c.getTimeout()), h.notice.sentCount-1, maxThirdCopyInterval))
@@ -54,7 +54,7 @@ func (s *sender) handleThirdCopy(drone mesh.NodeID, id ID) {
 	if !drone.IsDrone() {
 		return
 	}
-	s.sendDatagram(drone, false, appendID(s.beginDatagram(kindThirdCopy), id))
+	s.sendConfirmation(drone, false, appendID(s.beginDatagram(kindThirdCopy), id))
 	s.HandleThirdCopy(allhands.ID(id))
 }
 
