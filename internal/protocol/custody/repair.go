@@ -289,7 +289,8 @@ func (r *repairer) queryHolder(c *Copy, h *holder, now time.Duration) {
 	case h.isSuspect: // the pings will show when it answers again
 	case !c.IsComplete() && !c.isSurplus() && (!c.IsPrimary() || h.answeredAt > h.awaitedAt):
 		// The offer has arrived, and no confirmation can precede the body.
-	case h.lane != nil && h.outgoing == nil && r.config.Network.HasUnacknowledged(h.ID, h.lane.class, h.sentAt):
+	case h.lane != nil && h.outgoing == nil && r.config.Network.HasUnacknowledged(h.ID, h.lane.class, h.sentAt),
+		h.lane == nil && class == mesh.ClassMessage && r.config.Network.HasUnacknowledged(h.ID, class, h.awaitedAt):
 		h.queryAt = now + queryMinInterval // the query would overtake an offer that the link is still retransmitting
 		return
 	case h.lane == nil && !r.isLaneFree(l):

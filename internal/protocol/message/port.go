@@ -45,11 +45,13 @@ type port struct {
 type pathEstimate struct {
 	mesh.Link               // the fastest link
 	timeout   time.Duration // for a small datagram and its reply
+	// heldDelay is the mean QueueDelay of the links that hold datagrams, or 0 without a contended channel.
+	heldDelay time.Duration
 	expiresAt time.Duration
 }
 
 func newPort(environment *mesh.Environment, network Network, keyring *identity.Keyring) *port {
-	path := pathEstimate{mesh.Link{BytesPerSecond: 1e6}, minPathTimeout, environment.Clock.Now()}
+	path := pathEstimate{Link: mesh.Link{BytesPerSecond: 1e6}, timeout: minPathTimeout, expiresAt: environment.Clock.Now()}
 	return &port{Environment: environment, timers: mesh.NewTimers(environment), network: network, keyring: keyring, path: path}
 }
 
@@ -62,6 +64,12 @@ func (p *port) getPath() *pathEstimate {
 			timeout := min(max(minPathTimeout, 2*link.Timeout+link.QueueDelay), maxPathTimeout)
 			if index == 0 || timeout < p.path.timeout {
 				p.path.timeout = timeout
+			}
+			if index == 0 {
+				p.path.heldDelay = 0
+			}
+			if link.Hold > 0 {
+				p.path.heldDelay += link.QueueDelay / time.Duration(len(links))
 			}
 			if index == 0 || link.BytesPerSecond > p.path.BytesPerSecond {
 				p.path.Link = *link

@@ -237,18 +237,20 @@ func (s *sender) handleSubmitTimer(m *outgoing) {
 		return
 	}
 	// A datagram whose link broke has been rerouted, and may still arrive.
-	timeout := s.getPath().timeout
+	timeout, isInOnlyLink := s.getPath().timeout, false
 	if link, isLinked := s.network.GetLink(m.custodian); isLinked && link.UpTime <= m.flight.startedAt {
 		timeout = max(timeout, 2*link.Timeout)
 		if !m.isUrgent || link.IsBusy {
 			timeout *= linkedTimeoutFactor
 		}
 		timeout += 2*link.QueueDelay + 3*link.GetAirtime(m.getChargeBytes())
+		// A second copy would queue behind the first.
+		isInOnlyLink = !m.isUrgent && len(s.network.GetDroneLinks()) == 1 && s.network.HasUnacknowledged(m.custodian, mesh.ClassMessage, m.flight.startedAt)
 	}
 	if !m.isUrgent {
 		timeout = max(timeout, s.getFeedbackTimeout(false))
 	}
-	if s.Clock.Now()-m.timedFrom < min(timeout<<min(m.failureCount/2, 4), max(timeout, maxRetryInterval)) {
+	if isInOnlyLink || s.Clock.Now()-m.timedFrom < min(timeout<<min(m.failureCount/2, 4), max(timeout, maxRetryInterval)) {
 		s.timers.ScheduleAfter(&m.submitTimer, s.getPath().timeout/2)
 		return
 	}
@@ -282,7 +284,8 @@ func (s *sender) failSubmission(m *outgoing, delay time.Duration) {
 	s.timers.ScheduleAfter(&m.submitTimer, delay)
 	s.blockSuccessors(m)
 	// Failures for lack of coverage say nothing about the drones, and congestion is no reason to add traffic.
-	if linkCount := len(s.network.GetDroneLinks()); linkCount > 0 && m.failureCount >= min(2, linkCount) && !s.uplink.pacer.isActive(s.Clock.Now()) {
+	isCongested := s.uplink.pacer.isActive(s.Clock.Now()) || s.getPath().heldDelay > 0 && m.failureCount == 1 && m.timeoutCount == 1
+	if linkCount := len(s.network.GetDroneLinks()); linkCount > 0 && m.failureCount >= min(2, linkCount) && !isCongested {
 		s.deliverWithoutCustody(m)
 	}
 }
