@@ -98,7 +98,9 @@ func (r *radioInterface) sendBeacon() {
 	airBytes := beaconHeaderBytes + 2 + len(b.latest) - beaconCounterBytes + tagBytes + radio.PacketOverheadBytes
 	interval := b.interval
 	isIdle := l.now-l.dataTime > idleTimeout && !l.tuning.DisableIdleBeacons
-	if r.kind == InterfaceMesh && (isIdle || r.hasCarrierSense) || l.self.IsHandheld() && (r.hasCarrierSense || len(l.table.up) > denseDroneCount) {
+	if r.kind == InterfaceMesh && l.isMeshFiltered {
+		interval *= sharedMeshBeaconFactor
+	} else if r.kind == InterfaceMesh && (isIdle || r.hasCarrierSense) || l.self.IsHandheld() && (r.hasCarrierSense || len(l.table.up) > denseDroneCount) {
 		interval *= idleBeaconFactor
 	}
 	interval = min(max(interval, getAirtime(float64(airBytes), r.typicalLinkRate*linkControlShare*maxBeaconShare)), maxBeaconInterval)
@@ -126,7 +128,7 @@ func (l *localNode) recordData(class mesh.Class) {
 	if class == mesh.ClassControl {
 		return
 	}
-	if r := l.interfaces[InterfaceMesh]; r != nil && l.now-l.dataTime > idleTimeout {
+	if r := l.interfaces[InterfaceMesh]; r != nil && l.now-l.dataTime > idleTimeout && !l.isMeshFiltered {
 		r.beacon.dueTime = min(r.beacon.dueTime, l.now+r.beacon.interval)
 	}
 	l.dataTime = l.now
@@ -149,7 +151,9 @@ func (l *localNode) receiveBeacon(packet *radio.Packet) bool {
 	keyID, counter := binary.LittleEndian.Uint32(data[senderHeaderBytes:]), binary.LittleEndian.Uint32(data[senderHeaderBytes+4:])
 	n := l.table.neighbors[id]
 	if n == nil || n.session == nil || n.session.beacon.keyID != keyID {
-		l.handshaker.requestHandshake(id, packet.Source)
+		if l.admitMeshBeacon(id, packet) {
+			l.handshaker.requestHandshake(id, packet.Source)
+		}
 		return true
 	}
 	n.addresses.recordAddress(l.now, packet.Source) // the copy from a second radio counts as a replay below
@@ -160,6 +164,10 @@ func (l *localNode) receiveBeacon(packet *radio.Packet) bool {
 	content, err := b.opener.Open(data[beaconHeaderBytes:beaconHeaderBytes], l.makeNonce(counter), data[beaconHeaderBytes:], data[:beaconHeaderBytes])
 	if err != nil {
 		return false
+	}
+	if !l.admitMeshBeacon(id, packet) {
+		b.counter = counter
+		return true
 	}
 	canRevive := n.isExpired && l.now-n.heardTime < revivalWindow
 	n.recordPacket(packet, binary.LittleEndian.Uint16(content))

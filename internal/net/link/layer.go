@@ -64,6 +64,9 @@ type localNode struct {
 	selector    Selector // nil if every neighbor gets a session
 	self        mesh.NodeID
 
+	meshFilter     MeshFilter
+	isMeshFiltered bool // a beacon has shown that the mesh channel is shared
+
 	now      time.Duration
 	dataTime time.Duration // of the latest datagram that was not ClassControl
 	lateness latenessMeter

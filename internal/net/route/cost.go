@@ -22,6 +22,13 @@ const (
 
 // getLinkCost returns the cost of the link to n without its queue.
 func (t *neighborTable) getLinkCost(n *neighbor, now time.Duration) float64 {
+	if n.hasSignalDistance { // the loss of beacons is that of collisions, which the radio repairs for unicasts
+		cost := float64(n.linkDistance) / hopDistance
+		if n.link.IsStalled() {
+			cost += stalledCost
+		}
+		return cost
+	}
 	if n.link.IsStalled() {
 		return stalledCost
 	}
@@ -38,9 +45,10 @@ func (t *neighborTable) getLinkCost(n *neighbor, now time.Duration) float64 {
 
 // getSendingCost returns the cost of sending the datagram of q to n now, including its queueing delay. Bulk data
 // ignores queues, so that a transfer keeps one path, its chunks stay in order, and its rate predicts the rest of it.
+// So does all data on a shared channel, where a parallel path takes the same airtime.
 func (t *neighborTable) getSendingCost(n *neighbor, q *query, now time.Duration) float64 {
 	cost, backlog := t.getLinkCost(n, now), n.getBacklog(q.class)
-	if backlog == 0 || q.class == mesh.ClassBulk || q.detourCount > 0 {
+	if backlog == 0 || q.class == mesh.ClassBulk || q.detourCount > 0 || n.hasSignalDistance {
 		return cost
 	}
 	// A detour takes one more hop, so a wait is priced in hops of this link. Beyond linearWaitHops its cost grows

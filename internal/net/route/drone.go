@@ -36,12 +36,14 @@ type droneRole struct {
 	neighbors   *neighborTable
 	forwarder   *forwarder
 	routes      routeTable
+	topology    topology
 	directory   directory
 	status      []byte
 	unheard     []mesh.NodeID // the handhelds whose anchor this is, and that have no link to it, as of the latest review
 
 	routeGrowth, directoryGrowth growthMeter
-	nextReviewTime               time.Duration
+	nextReviewTime, refreshTime  time.Duration
+	updateBuffer                 wire.Buffer
 	reachableObservers           []func(mesh.NodeID)
 }
 
@@ -49,12 +51,14 @@ func newDroneRole(config Config, neighbors *neighborTable, forwarder *forwarder)
 	environment, now := config.Environment, config.Environment.Clock.Now()
 	d := &droneRole{
 		environment: environment, neighbors: neighbors, forwarder: forwarder,
-		routeGrowth: growthMeter{time: now}, directoryGrowth: growthMeter{time: now}, nextReviewTime: now,
+		routeGrowth: growthMeter{time: now}, directoryGrowth: growthMeter{time: now}, nextReviewTime: now, refreshTime: now,
 		routes: routeTable{
 			self: environment.Self.ID, neighbors: neighbors, isMember: config.Keyring.IsMember,
 			reachableCount: 1, sequence: uint8(environment.Random.Uint32()),
 		},
 	}
+	d.topology = newTopology(neighbors, &d.routes, config.MeshRadio)
+	config.Link.SetMeshFilter(d.topology.filterBeacon)
 	// Neighbors that start their rotations at different records fill an empty directory in parallel.
 	d.directory = directory{routes: &d.routes, cursor: environment.Random.IntN(maxHandheldCount)}
 	forwarder.Handle(protocolRegistration, d.handleRegistration)
@@ -66,11 +70,36 @@ func (d *droneRole) runTimers(now time.Duration) {
 		d.nextReviewTime = now + reviewInterval
 		d.reviewRecords(now)
 		d.advanceJoining(now)
+		if d.neighbors.isShared {
+			d.routes.expireHolds(now)
+			d.topology.reviewLinks(now, d.hasAllRoutes(now))
+			d.selectLinks(now)
+		}
+	}
+	if d.neighbors.isShared {
+		d.sendUpdates(now)
+	}
+}
+
+func (d *droneRole) handleLinkUp(n *neighbor) {
+	if !n.id.IsDrone() || !d.neighbors.isShared {
+		return
+	}
+	held := d.routes.getHeld(n.id)
+	n.isRequested = held != nil && held.isRequested
+	d.selectLink(n, d.environment.Clock.Now())
+	if held != nil && n.isSelected && held.peer == n.peer {
+		d.routes.endHold(held, n)
+	} else if held != nil {
+		d.routes.endHold(held, nil)
 	}
 }
 
 func (d *droneRole) handleLinkDown(n *neighbor) {
-	if n.id.IsDrone() {
+	if d.neighbors.isShared && n.metrics != nil {
+		n.holdEndTime, d.routes.held = n.link.GetHeardTime()+holdTime, append(d.routes.held, n)
+		d.environment.Counters["route_holds"]++
+	} else if n.id.IsDrone() {
 		d.routes.recomputeRoutesVia(n)
 	} else if known := d.directory.getRecord(n.id); known != nil {
 		known.linkDownTime = d.environment.Clock.Now()
@@ -89,12 +118,19 @@ func (d *droneRole) appendBeacon(buffer wire.Buffer, radioInterface link.Interfa
 	if radioInterface != link.InterfaceMesh {
 		return d.appendMeshLinks(d.appendUnheard(buffer.Node(d.routes.getPartition())), now)
 	}
-	buffer = appendEstimate(buffer, d.neighbors.meshPredictor.TakeEstimate()).Size(d.directory.count)
+	buffer = appendEstimate(buffer, d.neighbors.meshPredictor.TakeEstimate())
+	if d.neighbors.isShared {
+		return buffer // the tables travel in updates
+	}
+	buffer = buffer.Size(d.directory.count)
 	routeLimit := limit
 	if d.directory.hasBacklog() {
 		routeLimit = (len(buffer) + limit) / 2
 	}
-	buffer = d.routes.appendRoutes(buffer, routeLimit, now)
+	return d.appendRecords(d.routes.appendRoutes(buffer, routeLimit, now), limit, now)
+}
+
+func (d *droneRole) appendRecords(buffer wire.Buffer, limit int, now time.Duration) wire.Buffer {
 	if len(d.neighbors.drones) == 0 {
 		return buffer
 	}
@@ -126,11 +162,19 @@ func (d *droneRole) readBeacon(reader *wire.Reader, n *neighbor, now time.Durati
 		}
 		return
 	}
-	if isFirstBeacon := !n.getMetric(n.id).isValid; isFirstBeacon && !d.routes.isReachable(n.id) {
-		d.directory.startReplay(now)
-	}
 	d.neighbors.readDroneHeader(reader, n)
 	d.neighbors.meshPredictor.AddEstimate(readEstimate(reader))
+	if reader.More() { // the neighbor's channel is not shared, as far as it knows, so it uses every link
+		n.isRequested = true
+		d.selectLink(n, now)
+		d.readTables(reader, n, now)
+	}
+}
+
+func (d *droneRole) readTables(reader *wire.Reader, n *neighbor, now time.Duration) {
+	if isFirstTable := !n.getMetric(n.id).isValid; isFirstTable && !d.routes.isReachable(n.id) {
+		d.directory.startReplay(now)
+	}
 	n.recordCount = reader.Size()
 	d.routes.readRoutes(reader, n)
 	d.directory.readRecords(reader, now)

@@ -15,6 +15,7 @@ const (
 	kindFlood
 	kindProbe // has no content: it breaks a link that works in one direction only
 	kindLeave // has no content: the sending handheld is about to change drones
+	kindUpdate
 )
 
 const (

@@ -138,6 +138,9 @@ func (f *forwarder) selectNextHop(q query, now time.Duration) hop {
 			// Up to one hop of the link's weakness is disregarded, since a relay doubles the packets.
 			directCost = f.neighbors.getSendingCost(direct, &f.query, now) - min(f.neighbors.getLinkCost(direct, now)-1, 1)
 		}
+		if !direct.isSelected && q.destination.IsDrone() && q.class != mesh.ClassUrgent {
+			directCost = math.Inf(1) // a frame of its own costs more than a place in those of the selected links
+		}
 		if q.class == mesh.ClassBulk || directCost <= 2 { // no relay costs less
 			return hop{next: direct}
 		}
@@ -267,7 +270,7 @@ func (f *forwarder) forwardEnvelope(e *envelope, class mesh.Class, now time.Dura
 
 // rerouteDatagram sends a datagram that a broken link to lost did not deliver over another link.
 func (f *forwarder) rerouteDatagram(lost *link.Neighbor, class mesh.Class, data []byte) {
-	if len(data) == 0 || data[0] == kindFlood || data[0] == kindProbe || data[0] == kindLeave || len(f.neighbors.drones) == 0 {
+	if len(data) == 0 || data[0] > kindRelayed || len(f.neighbors.drones) == 0 {
 		return
 	}
 	now := f.environment.Clock.Now()

@@ -19,10 +19,14 @@ const filterInterval = 90 * time.Millisecond
 type neighbor struct {
 	link *link.Neighbor
 	id   mesh.NodeID
+	peer mesh.Peer // as of link-up
 
 	cost          float64
 	costTime      time.Duration
 	idleRoundTrip time.Duration // when the link was last not busy
+
+	linkSelection
+	holdEndTime time.Duration
 
 	// What a neighboring drone advertises.
 	metrics        []metric // to drones: its routes, by drone ID
@@ -55,7 +59,9 @@ type neighborTable struct {
 	locator     locator
 
 	meshPredictor, accessPredictor *predict.Predictor // a handheld has no meshPredictor
-	drones                         []*neighbor        // in ascending ID order
+	// linkedDrones holds all links to drones, and drones the selected ones, in ascending ID order. They differ only if isShared.
+	linkedDrones, drones []*neighbor
+	isShared             bool // this is a drone, and its mesh channel is shared
 
 	// droneLinks describes drones as of droneLinksTime. It is empty after a change.
 	droneLinks     []mesh.Link
@@ -81,24 +87,44 @@ func (t *neighborTable) getNeighbor(id mesh.NodeID) *neighbor {
 
 // getHandhelds returns the links to handhelds, which follow those to drones in the order of IDs.
 func (t *neighborTable) getHandhelds() []*link.Neighbor {
-	return t.layer.GetNeighbors()[len(t.drones):]
+	return t.layer.GetNeighbors()[len(t.linkedDrones):]
 }
 
-func (t *neighborTable) addNeighbor(up *link.Neighbor) {
+func (t *neighborTable) addNeighbor(up *link.Neighbor) *neighbor {
 	outdatedTime := t.environment.Clock.Now() - time.Second
 	// The link has no measurements until its first beacon.
-	n := &neighbor{link: up, id: up.Peer.ID, costTime: outdatedTime, filteredTime: outdatedTime, linkDistance: maxLinkDistance / 2, predictor: t.accessPredictor}
+	n := &neighbor{link: up, id: up.Peer.ID, peer: up.Peer, costTime: outdatedTime, filteredTime: outdatedTime, linkDistance: maxLinkDistance / 2, predictor: t.accessPredictor}
 	up.Context = n
 	if n.id.IsDrone() {
 		n.predictor = cmp.Or(t.meshPredictor, t.accessPredictor)
-		index, _ := slices.BinarySearchFunc(t.drones, n.id, func(n *neighbor, id mesh.NodeID) int { return cmp.Compare(n.id, id) })
-		t.drones, t.droneLinks = slices.Insert(t.drones, index, n), t.droneLinks[:0]
+		t.linkedDrones = insertNeighbor(t.linkedDrones, n)
+		t.setSelected(n, !t.isShared)
 	}
+	return n
 }
 
 func (t *neighborTable) removeNeighbor(n *neighbor) {
 	n.predictor.RecordBreak(&n.filter)
-	t.drones, t.droneLinks = slices.DeleteFunc(t.drones, func(other *neighbor) bool { return other == n }), t.droneLinks[:0]
+	t.linkedDrones = deleteNeighbor(t.linkedDrones, n)
+	t.setSelected(n, false)
+}
+
+func (t *neighborTable) setSelected(n *neighbor, isSelected bool) {
+	if isSelected {
+		t.drones = insertNeighbor(t.drones, n)
+	} else {
+		t.drones = deleteNeighbor(t.drones, n)
+	}
+	n.isSelected, t.droneLinks = isSelected, t.droneLinks[:0]
+}
+
+func insertNeighbor(sorted []*neighbor, n *neighbor) []*neighbor {
+	index, _ := slices.BinarySearchFunc(sorted, n.id, func(n *neighbor, id mesh.NodeID) int { return cmp.Compare(n.id, id) })
+	return slices.Insert(sorted, index, n)
+}
+
+func deleteNeighbor(neighbors []*neighbor, n *neighbor) []*neighbor {
+	return slices.DeleteFunc(neighbors, func(other *neighbor) bool { return other == n })
 }
 
 // recordBeacon feeds a beacon, and the gap before it, to the link's filter.

@@ -38,6 +38,8 @@ type Config struct {
 	Tuning      Tuning
 	// AccessRadio is nil unless the node chooses its access channel itself.
 	AccessRadio *access.Radio
+	// MeshRadio is nil unless the node configures that radio itself.
+	MeshRadio MeshRadio
 }
 
 // role is the behavior in which drones and handhelds differ.
@@ -197,13 +199,17 @@ func (h *linkHandler) HandleDatagram(from *link.Neighbor, class mesh.Class, data
 	case data[0] == kindProbe:
 	case data[0] == kindLeave:
 		h.access.handleLeave(from.Peer.ID)
+	case data[0] == kindUpdate && h.drone != nil:
+		h.drone.handleUpdate(from.Context.(*neighbor), data[1:])
 	default:
 		h.deliverPayload(from.Peer, mesh.Protocol(data[0]), data[1:])
 	}
 }
 
 func (h *linkHandler) HandleLinkUp(up *link.Neighbor) {
-	h.addNeighbor(up)
+	if n := h.addNeighbor(up); h.drone != nil {
+		h.drone.handleLinkUp(n)
+	}
 	h.access.handleLinkUp()
 }
 

@@ -54,10 +54,11 @@ func NewStack(config Config) (*Stack, error) {
 	if err := config.Tuning.Validate(); err != nil {
 		return nil, err
 	}
-	if err := configureDevices(config.Devices, config.Tuning.WiFi); err != nil {
+	accessRadio, err := newAccessRadio(config.Environment.Self.ID, config.Devices, config.Tuning.WiFi)
+	if err != nil {
 		return nil, err
 	}
-	accessRadio, err := newAccessRadio(config.Environment.Self.ID, config.Devices, config.Tuning.WiFi)
+	meshRadio, err := newMeshRadio(config.Devices, config.Tuning.WiFi)
 	if err != nil {
 		return nil, err
 	}
@@ -69,7 +70,7 @@ func NewStack(config Config) (*Stack, error) {
 	}
 	router, err := route.New(route.Config{
 		Environment: config.Environment, Keyring: config.Keyring, Link: links, Navigator: config.Navigator, Tuning: config.Tuning.Route,
-		AccessRadio: accessRadio,
+		AccessRadio: accessRadio, MeshRadio: meshRadio,
 	})
 	if err != nil {
 		return nil, err

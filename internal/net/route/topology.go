@@ -1,0 +1,296 @@
+package route
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/net/radio"
+)
+
+// On a shared channel a drone hears about a hundred others, and each link in use costs frames. It therefore keeps sessions
+// with the strongest few, and exchanges routes and relayed datagrams only on the selected links: those that either end wants.
+// A drone wants a link unless its other neighbors replace it. See docs/routing.md and journal/mesh-topology.md.
+const (
+	// A drone starts sessions with the nearbyCount strongest drones, which remain nearby up to the rank maxNearbyCount.
+	// It keeps a session up to the rank maxSessionCount, since that costs no frame and its positions keep the ranking stable.
+	nearbyCount, maxNearbyCount, maxSessionCount = 8, 11, 24
+	// A link to a nearby drone is replaced by replacementCount neighbors that are closer to both ends, so that one break leaves a detour.
+	replacementCount = 2
+	// maxWantedCount bounds the links that a drone wants for detours. It does not bound those that connectivity needs.
+	maxWantedCount = 6
+	// costHysteresis is the factor by which a replacement must be cheaper to end a link, and may be dearer to prevent one.
+	costHysteresis = 1.12
+	// A link to any drone is wanted if the route costs more than maxStretch times the link, plus stretchAllowance.
+	maxStretch, stretchAllowance = 2, 4 * hopDistance
+
+	// A link costs two hops if its signal is referenceLossDB below the sender's power, as at referenceMetres with two 6 dBi antennas.
+	referenceLossDB, referenceMetres = 95.5, 1000
+	// Up to maxShadowingDB of the difference between a signal and that of free space is assumed to pass, and positionWeight of it is disregarded.
+	maxShadowingDB, positionWeight = 4, 0.7
+	// rangeLifetime is how long a distance counts after the link has ended.
+	rangeLifetime = 10 * time.Second
+	// defaultMeshPowerDBm is assumed for a radio that the node does not configure.
+	defaultMeshPowerDBm = 27
+	// minSignalDBm leaves 5 dB above what the slowest rate needs.
+	minSignalDBm = -86
+	// maxSharedLinkDistance is the distance of a link at about minSignalDBm.
+	maxSharedLinkDistance = 64 * hopDistance
+	// signalWeight is the weight of one beacon in the mean signal level.
+	signalWeight = 0.2
+
+	// listeningTime is how long a new drone collects beacons before it selects. Every drone sends one in that time.
+	listeningTime = 1100 * time.Millisecond
+	// hearingTimeout is the silence after which a drone is no candidate for a new link.
+	hearingTimeout = 3500 * time.Millisecond
+	// A wanted link that is not up after connectTimeout is not wanted for connectPause, so that it does not displace others.
+	connectTimeout, connectPause = 4 * time.Second, 6 * time.Second
+	// minLinkLifetime is the least time for which a link is wanted, so that the routes show its effect first.
+	minLinkLifetime = 3 * time.Second
+	// A link that connectivity needs is requested after bridgeDelay and bridgeDelayPerHop for each hop of its cost. The shortest
+	// link across a gap thus comes first, and its routes make the others unnecessary.
+	bridgeDelay, bridgeDelayPerHop = 500 * time.Millisecond, 200 * time.Millisecond
+	// bootLinkCount is the number of links that a drone without any requests at once.
+	bootLinkCount = 3
+)
+
+// MeshRadio is the mesh radio of a drone that configures it itself.
+type MeshRadio interface {
+	GetPowerDBm() float64
+	// SetRange sets the distance up to which unicasts are acknowledged.
+	SetRange(metres float64)
+}
+
+// heardDrone is what the mesh beacons of one drone show.
+type heardDrone struct {
+	id        mesh.NodeID
+	address   radio.Address
+	signalDBm float64 // mean
+	// expectedDBm is signalDBm, moved toward what the distance gives. That part lasts, and both ends agree on it.
+	expectedDBm float64
+	rangeTime   time.Duration // when the positions last gave rangeMetres
+	rangeMetres float64       // by the positions, or else a bound from the signal
+	sampleCount int
+	heardTime   time.Duration
+
+	rank               int // among the candidates
+	isNearby, isWanted bool
+	// wantedTime is when isWanted was last set, and upTime when the wanted link was last seen up.
+	wantedTime, upTime time.Duration
+	neededTime         time.Duration // since when connectivity has needed the link, or mesh.Never
+	retryTime          time.Duration // before which a link is not wanted again
+}
+
+// topology selects a drone's mesh links on a shared channel.
+type topology struct {
+	neighbors    *neighborTable
+	routes       *routeTable
+	radio        MeshRadio // may be nil
+	referenceDBm float64
+	startTime    time.Duration // of the first beacon
+
+	heard   []*heardDrone // by drone ID
+	ranking []*heardDrone // strongest first, as of the latest review
+}
+
+func newTopology(neighbors *neighborTable, routes *routeTable, meshRadio MeshRadio) topology {
+	powerDBm := float64(defaultMeshPowerDBm)
+	if meshRadio != nil {
+		powerDBm = meshRadio.GetPowerDBm()
+	}
+	return topology{neighbors: neighbors, routes: routes, radio: meshRadio, referenceDBm: powerDBm - referenceLossDB}
+}
+
+func (t *topology) getHeard(id mesh.NodeID) *heardDrone {
+	if int(id) < len(t.heard) {
+		return t.heard[id]
+	}
+	return nil
+}
+
+// filterBeacon implements link.MeshFilter.
+func (t *topology) filterBeacon(id mesh.NodeID, address radio.Address, signalDBm float64) bool {
+	h, now := t.getHeard(id), t.neighbors.environment.Clock.Now()
+	if !t.neighbors.isShared {
+		t.neighbors.isShared, t.startTime = true, now
+	}
+	if h == nil {
+		h, t.heard = &heardDrone{id: id, retryTime: now, neededTime: mesh.Never, rangeTime: now - 2*rangeLifetime, expectedDBm: signalDBm}, growSlice(t.heard, int(id)+1)
+		t.heard[id], t.ranking = h, append(t.ranking, h)
+	}
+	h.sampleCount++
+	h.signalDBm += (signalDBm - h.signalDBm) * max(signalWeight, 1/float64(h.sampleCount))
+	h.address, h.heardTime = address, now
+	if n := t.neighbors.getNeighbor(id); n != nil && (n.isSelected || h.rank < maxSessionCount) {
+		return true
+	}
+	return h.isNearby || h.isWanted || t.routes.getHeld(id) != nil
+}
+
+// getDistance returns the distance of a link to h. It grows with the square of the length, as the airtime of a byte does
+// and the area in which no other frame may be sent.
+func (t *topology) getDistance(h *heardDrone) int {
+	return min(toDistance(1+math.Pow(10, (t.referenceDBm-h.expectedDBm)/10)), maxSharedLinkDistance)
+}
+
+// estimateLink sets h.expectedDBm and h.rangeMetres.
+func (t *topology) estimateLink(h *heardDrone, now time.Duration) {
+	h.expectedDBm = h.signalDBm
+	n, own := t.neighbors.getNeighbor(h.id), t.neighbors.locator.getMotion(now)
+	if n != nil && n.motion.Valid && own.Valid {
+		h.rangeMetres, h.rangeTime = max(n.motion.Position.Sub(own.Position).Length(), 1), now
+	} else if now-h.rangeTime > rangeLifetime {
+		h.rangeMetres = referenceMetres * math.Pow(10, (t.referenceDBm-h.signalDBm+maxShadowingDB)/20)
+		return
+	}
+	freeSpaceDBm := t.referenceDBm - 20*math.Log10(h.rangeMetres/referenceMetres)
+	h.expectedDBm += positionWeight * min(max(freeSpaceDBm-h.signalDBm, -maxShadowingDB), maxShadowingDB)
+}
+
+// updateLinkDistance moves the distance of the link to n toward what its signal gives, unless the difference is noise. Each step
+// is within sharedSlack, so that no route becomes infeasible.
+func (t *topology) updateLinkDistance(n *neighbor, now time.Duration) {
+	h := t.getHeard(n.id)
+	if h == nil {
+		n.linkDistance = min(toDistance(t.neighbors.getLinkCost(n, now)), maxLinkDistance)
+		return
+	}
+	const noiseDivisor, maxStep = 6, sharedSlack / 2
+	distance := t.getDistance(h)
+	if change := distance - n.linkDistance; !n.hasSignalDistance {
+		n.linkDistance, n.hasSignalDistance = distance, true
+	} else if max(change, -change) > n.linkDistance/noiseDivisor {
+		n.linkDistance += min(change, maxStep)
+	}
+}
+
+// isWanted reports whether this drone wants the link to n. It always wants one that has no signal levels, such as a cable.
+func (t *topology) isWanted(n *neighbor) bool {
+	h := t.getHeard(n.id)
+	return h == nil || h.isWanted
+}
+
+// countReplacements returns the number of other neighbors whose link and whose route to the drone id are both shorter than limit.
+// A link thus ends only in favor of shorter ones, so no set of simultaneous decisions splits the mesh.
+func (t *topology) countReplacements(id mesh.NodeID, limit float64) (count int) {
+	for n := range t.routes.listAdvertisers {
+		if m := n.getMetric(id); n.id != id && m.isValid && float64(max(n.linkDistance, int(m.distance))) < limit {
+			count++
+		}
+	}
+	return count
+}
+
+// hasDetour reports whether another neighbor has a route to the drone id that does not lead back, and is at most limit long from here.
+func (t *topology) hasDetour(id mesh.NodeID, limit int) bool {
+	for n := range t.routes.listAdvertisers {
+		m := n.getMetric(id)
+		if n.id != id && m.isValid && n.linkDistance+int(m.distance) <= limit && int(m.distance) < int(t.routes.routes[id].distance)+n.linkDistance/2 {
+			return true
+		}
+	}
+	return false
+}
+
+// reviewLinks updates which drones are nearby and wanted. hasAllRoutes tells whether the route table has stopped growing.
+func (t *topology) reviewLinks(now time.Duration, hasAllRoutes bool) {
+	if now-t.startTime < listeningTime {
+		return
+	}
+	for _, h := range t.ranking {
+		t.estimateLink(h, now)
+	}
+	slices.SortStableFunc(t.ranking, func(a, b *heardDrone) int { return cmp.Compare(b.expectedDBm, a.expectedDBm) })
+	defer t.coverLinks()
+	isCandidate := func(h *heardDrone) bool { return now-h.heardTime < hearingTimeout && h.signalDBm >= minSignalDBm }
+	rank, wantedCount, isWaiting := 0, 0, false
+	for _, h := range t.ranking {
+		h.isNearby = isCandidate(h) && (rank < nearbyCount || h.isNearby && rank < maxNearbyCount)
+		if h.rank = rank; isCandidate(h) {
+			rank++
+		}
+		if h.isWanted {
+			t.reviewWantedLink(h, wantedCount, now)
+		}
+		if h.isWanted {
+			n := t.neighbors.getNeighbor(h.id)
+			wantedCount++
+			isWaiting = isWaiting || (n == nil || !n.hasTable) && now-h.wantedTime < settlingTime
+		}
+	}
+	// A new link's routes may replace the next candidate, so links are added one at a time.
+	remainingCount := 1
+	if wantedCount == 0 {
+		remainingCount = bootLinkCount
+	}
+	strongerCount := 0
+	for _, h := range t.ranking {
+		if h.isWanted || !isCandidate(h) || !hasAllRoutes || !t.isShortcut(h) {
+			h.neededTime = mesh.Never
+		} else {
+			h.neededTime = min(h.neededTime, now)
+		}
+		if !isWaiting && remainingCount > 0 && !h.isWanted && isCandidate(h) && now >= h.retryTime && t.isNeeded(h, strongerCount, now) {
+			h.isWanted, h.wantedTime, h.upTime = true, now, now
+			t.neighbors.environment.Counters["route_links_requested"]++
+			if n := t.neighbors.getNeighbor(h.id); n == nil || !n.isSelected {
+				remainingCount--
+				t.neighbors.layer.ConnectDrone(h.id, h.address)
+			}
+		}
+		if h.isWanted {
+			strongerCount++
+		}
+	}
+}
+
+// coverLinks makes the radio wait long enough for the acknowledgements of the farthest drone that it may address.
+func (t *topology) coverLinks() {
+	metres := 0.0
+	for _, h := range t.ranking {
+		if n := t.neighbors.getNeighbor(h.id); h.isNearby || h.isWanted || n != nil && n.isSelected {
+			metres = max(metres, h.rangeMetres)
+		}
+	}
+	if t.radio != nil {
+		t.radio.SetRange(metres)
+	}
+}
+
+// isNeeded reports whether a link to h must be added, beside strongerCount wanted links to stronger drones.
+func (t *topology) isNeeded(h *heardDrone, strongerCount int, now time.Duration) bool {
+	hasSession := t.neighbors.getNeighbor(h.id) != nil
+	if h.isNearby && (hasSession && strongerCount < maxWantedCount || strongerCount < bootLinkCount) && t.countReplacements(h.id, float64(t.getDistance(h))*costHysteresis) < replacementCount {
+		return true
+	}
+	return h.neededTime != mesh.Never && now-h.neededTime >= bridgeDelay+bridgeDelayPerHop*time.Duration(t.getDistance(h))/hopDistance
+}
+
+// isShortcut reports whether h has no route, or one that is much longer than a link to it.
+func (t *topology) isShortcut(h *heardDrone) bool {
+	return !t.routes.isReachable(h.id) || int(t.routes.routes[h.id].distance) > maxStretch*t.getDistance(h)+stretchAllowance
+}
+
+// reviewWantedLink clears h.isWanted if the link does not work or has been replaced.
+func (t *topology) reviewWantedLink(h *heardDrone, strongerCount int, now time.Duration) {
+	n := t.neighbors.getNeighbor(h.id)
+	if n == nil {
+		if now-h.upTime >= connectTimeout && t.routes.getHeld(h.id) == nil {
+			h.isWanted, h.retryTime = false, now+connectPause
+		}
+		return
+	}
+	h.upTime = now
+	if now-h.wantedTime < minLinkLifetime {
+		return
+	}
+	distance := t.getDistance(h)
+	count := t.countReplacements(h.id, float64(distance)/costHysteresis)
+	if h.isNearby && strongerCount <= maxWantedCount {
+		h.isWanted = count < replacementCount
+	} else {
+		h.isWanted = count == 0 && !t.hasDetour(h.id, distance*(maxStretch+1)/2+stretchAllowance/2)
+	}
+}
