@@ -17,8 +17,8 @@ const (
 	// copyDistanceCost is charged for a copy over one kilometer, and grows with the square of the distance. A weaker signal
 	// loses more frames to other senders, which the rate of an idle link does not show.
 	copyDistanceCost = 80 * time.Millisecond
-	// minPartnerTimeout is the least silence after which a partner that owes an answer is replaced.
-	minPartnerTimeout = 250 * time.Millisecond
+	// minPartnerSilence is the least silence after which a suspect partner is replaced.
+	minPartnerSilence = 120 * time.Millisecond
 	// maxSharedQueryTime bounds how long before RefusalTimeout the last forecast is requested. A slow link would otherwise
 	// make every slow job add queries to the congestion.
 	maxSharedQueryTime = 300 * time.Millisecond
@@ -72,23 +72,16 @@ func (d *taskTable) reportsThroughPartner(t *task) bool {
 	return !hearsRequester && isLinked && !link.IsSuspect
 }
 
-// replaceSilentPartner sends the second copy of a job that is not yet stored to another neighbor, if its partner owes an
-// answer and is not heard at all. Custody would do so too, but only after the job has been refused.
+// replaceSilentPartner sends the second copy of a job that is not yet stored to another neighbor, if the link to its
+// partner has stopped answering. A link that is only congested stays, because another copy would add to that. Custody would do so too, but only after the job has been refused.
 func (w *Worker) replaceSilentPartner(t *task, now time.Duration) {
 	partner := t.copy.GetPartner()
 	if t.isStored() || !t.copy.IsPrimary() || t.copy.IsRecovered() || len(t.silentPartners) >= maxPartnerReplacements ||
 		!w.transfers.IsShared(partner) || !w.canExecute(t) {
 		return
 	}
-	awaitedAt := max(t.createdAt, t.pairedAt)
-	if t.isAnswered {
-		if !t.copy.IsComplete() {
-			return
-		}
-		awaitedAt = max(awaitedAt, t.readyAt)
-	}
-	if link, isLinked := w.network.GetLink(partner); isLinked &&
-		!w.isDue(max(awaitedAt, now-link.Silence)+max(minPartnerTimeout, w.getUsualDelay(partner)), now) {
+	w.scheduleUpdate(now + minPartnerSilence/4) // the failure detector's verdict may change
+	if link, isLinked := w.network.GetLink(partner); isLinked && (!link.IsSuspect || link.Silence < minPartnerSilence) {
 		return
 	}
 	replacement := w.chooseReplacement(t)
@@ -96,7 +89,7 @@ func (w *Worker) replaceSilentPartner(t *task, now time.Duration) {
 		return
 	}
 	w.countEvent("job_partners_replaced")
-	t.silentPartners, t.pairedAt = append(t.silentPartners, partner), now
+	t.silentPartners = append(t.silentPartners, partner)
 	w.config.Custody.ReplacePartner(t.copy.ID, replacement)
 	if t.token.drone == partner {
 		w.leases.adoptToken(t, t.token.getNextTerm(w.self))

@@ -46,8 +46,7 @@ type task struct {
 	expectedSyncDelay time.Duration // at createdAt
 	plannedPartner    mesh.NodeID   // the partner that plannedStorage applies to, or zero once custody has replaced it
 
-	pairedAt       time.Duration // when replaceSilentPartner last chose the partner, or zero
-	silentPartners []mesh.NodeID // those that it has replaced
+	silentPartners []mesh.NodeID // see replaceSilentPartner
 
 	lease
 	computation
