@@ -120,12 +120,16 @@ func (m *Manager) contend(source mesh.NodeID, now time.Duration) bool {
 	elapsed := now - m.contendedAt
 	m.contendedAt = now
 	m.access.addSurvey(m.network.GetChannel(source), m.uploadRate.isBusy)
+	if links := m.network.GetDroneLinks(); len(links) > 0 {
+		m.mesh.addSurvey(m.network.GetChannel(links[0].Peer.ID), false)
+	}
 	switch {
 	case m.backoff <= 0:
-		window := float64(backoffUnit) * m.access.contention / (1.05 - m.access.contention)
+		contention := max(m.access.contention, m.mesh.contention)
+		window := float64(backoffUnit) * contention / (1.05 - contention)
 		m.backoff = 2*senseInterval + time.Duration(window*m.environment.Random.Float64()) // the first survey is old
 	case elapsed <= mesh.IdleTickInterval && m.countSendingStreams(now) < maxGrantedStreams:
-		speed := math.Pow(min(1, (1.02-m.access.busyShare)/(1.02-maxIdleBusyShare)), busyExponent)
+		speed := math.Pow(min(1, (1.02-max(m.access.busyShare, m.mesh.busyShare))/(1.02-maxIdleBusyShare)), busyExponent)
 		m.backoff -= time.Duration(float64(elapsed) * speed)
 	}
 	return m.backoff <= 0

@@ -48,7 +48,7 @@ type Manager struct {
 	incoming             []*Incoming
 	early                []earlyChunk
 	scratch              wire.Buffer
-	access               channelMeter
+	access, mesh         channelMeter
 	backoff, contendedAt time.Duration // see contend
 	uploadRate           rateMeter
 	wasShared            bool // see IsShared

@@ -53,8 +53,10 @@ func (r *Requester) decideAdmission(job *openJob, now time.Duration) {
 	}
 	// A congested link makes the first query early, so a second one follows.
 	if job.isPlaced && r.isDue(job.queriedAt+max(minQueryTimeout, queryTime/2), now) {
-		job.queriedAt = now
-		r.sendQueries(job, []mesh.NodeID{job.Placement.Holder, job.Placement.Standby})
+		if drones := r.listForecasters(job); len(drones) > 0 {
+			job.queriedAt = now
+			r.sendQueries(job, drones)
+		}
 	}
 	isLastTurn := r.isDue(refuseAt-minTimeout-2*r.environment.GetLag(), now)
 	if isLastTurn && r.mayAdmit(job, now) && r.isInTime(job, r.forecastResult(job, now), now) {
@@ -64,15 +66,33 @@ func (r *Requester) decideAdmission(job *openJob, now time.Duration) {
 	}
 }
 
+// listForecasters returns the drones to ask for the last forecast. On a shared channel, those are only the ones whose answer may admit job.
+func (r *Requester) listForecasters(job *openJob) []mesh.NodeID {
+	switch isShared := r.transfers.IsShared(job.ingress); {
+	case isShared && job.isStored:
+		return []mesh.NodeID{job.Placement.Holder}
+	case isShared && !r.hasLongTransfer(job):
+		return nil
+	}
+	return []mesh.NodeID{job.Placement.Holder, job.Placement.Standby}
+}
+
+// hasLongTransfer reports whether job may be admitted before it is stored; see standardDeadline.
+func (r *Requester) hasLongTransfer(job *openJob) bool {
+	if job.Deadline > standardDeadline {
+		return true
+	}
+	// The rate of a shared channel varies too much for so little slack.
+	return min(job.best.ready, job.best.service) >= minLongTransfer && r.getLoad(job.ingress).uploadPressure < 1 && !r.transfers.IsShared(job.ingress)
+}
+
 // mayAdmit reports whether the last forecast may admit job. An input that is not yet on two drones may never get
 // there. Only a long transfer is therefore admitted before that, and only on evidence that it advances.
 func (r *Requester) mayAdmit(job *openJob, now time.Duration) bool {
 	switch {
 	case !job.isDurable || job.isStored:
 		return job.isDurable
-	case !job.isPlaced || job.isStallReported:
-		return false
-	case job.Deadline <= standardDeadline && (min(job.best.ready, job.best.service) < minLongTransfer || r.getLoad(job.ingress).uploadPressure >= 1):
+	case !job.isPlaced || job.isStallReported || !r.hasLongTransfer(job):
 		return false
 	}
 	isUploading := !job.upload.IsDelivered() && now-job.upload.GetHeardAt() < RefusalTimeout/2
@@ -93,7 +113,7 @@ func (r *Requester) forecastResult(job *openJob, now time.Duration) (finish time
 	if ingress := r.getLoad(job.ingress); r.transfers.IsShared(job.ingress) || ingress.uploadPressure <= 1 && r.open.Len() == 1 {
 		finish = max(finish, scaleDuration(now-job.startedAt, float64(unsentBytes)/float64(totalBytes-unsentBytes+len(job.input)/20+1)))
 	}
-	for _, drone := range []mesh.NodeID{job.Placement.Holder, job.Placement.Standby} {
+	for _, drone := range r.listForecasters(job) {
 		finish = max(finish, cmp.Or(job.forecasts[drone], unansweredDelay))
 	}
 	return finish

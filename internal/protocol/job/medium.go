@@ -15,8 +15,8 @@ type mediumProfile struct {
 	// maxHold is how long the link layer may keep a datagram of deferrableClass for another frame.
 	maxHold time.Duration
 	// minTimeout and minRelayedTimeout are the least results of port.getTimeout for a neighbor and for any other peer.
-	minTimeout, minRelayedTimeout time.Duration
-	minRenewalInterval            time.Duration
+	minTimeout, minRelayedTimeout       time.Duration
+	minRenewalInterval, minQueryTimeout time.Duration
 	// startWindow is how long after a renewal's answer a drone may start work.
 	startWindow time.Duration
 	// maxBeaconSilence is more than two beacon intervals, and maxPartnerSilence more than one or than a lease renewal.
@@ -28,14 +28,14 @@ type mediumProfile struct {
 var (
 	dedicatedLinkProfile = mediumProfile{
 		awaitedClass: mesh.ClassControl, deferrableClass: mesh.ClassUrgent, minTimeout: minTimeout, minRelayedTimeout: minTimeout,
-		minRenewalInterval: minRenewalInterval, startWindow: maxLeaseDuration,
+		minRenewalInterval: minRenewalInterval, minQueryTimeout: minQueryTimeout, startWindow: maxLeaseDuration,
 		maxBeaconSilence: 230 * time.Millisecond, maxPartnerSilence: 150 * time.Millisecond,
 	}
 	// Most jobs end within its first renewal interval, and so need one lease, which travels with the custody offer.
 	sharedChannelProfile = mediumProfile{
 		awaitedClass: mesh.ClassUrgent, deferrableClass: mesh.ClassControl, maxHold: 250 * time.Millisecond,
 		minTimeout: 250 * time.Millisecond, minRelayedTimeout: 400 * time.Millisecond,
-		minRenewalInterval: 500 * time.Millisecond, startWindow: 1250 * time.Millisecond,
+		minRenewalInterval: 500 * time.Millisecond, minQueryTimeout: 500 * time.Millisecond, startWindow: 1250 * time.Millisecond,
 		maxBeaconSilence: 2500 * time.Millisecond, maxPartnerSilence: 600 * time.Millisecond, sharingCost: 120 * time.Millisecond,
 	}
 )

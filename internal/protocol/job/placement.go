@@ -197,6 +197,9 @@ func (r *Requester) beginRound(job *openJob, now time.Duration) {
 // predictDelays returns the delays of an upload to c that the requester knows without a bid.
 func (r *Requester) predictDelays(s *specification, c *candidate, lagFactor float64) delays {
 	airtime, wait := getTransferTime(s.sizeBytes, c.bytesPerSecond), scaleDuration(getTransferTime(s.queuedBytes, c.bytesPerSecond), ownQueueShare)
+	if r.transfers.IsShared(c.drone) {
+		airtime, wait = 0, 0 // only the drone measures them, and asking it costs no upload
+	}
 	return delays{airtime: airtime, service: airtime, radio: wait, lag: scaleDuration(c.load.getLagDelay(r.environment.GetSustainedLag()), lagFactor)}
 }
 

@@ -36,7 +36,7 @@ type supervision struct {
 }
 
 func (r *Requester) getQueryTimeout(job *openJob) time.Duration {
-	return max(minQueryTimeout, r.getTimeout(job.ingress), r.getTimeout(job.token.drone))
+	return max(r.getProfile(job.ingress).minQueryTimeout, r.getTimeout(job.ingress), r.getTimeout(job.token.drone))
 }
 
 // postponeQueries waits until the result is overdue.
@@ -61,7 +61,11 @@ func (r *Requester) superviseDrones(job *openJob, now time.Duration) {
 		job.timerAt = now + budget.GetRetryDelay(mesh.ClassUrgent)
 		return
 	}
-	if r.sendQueries(job, job.involvedDrones) || len(job.involvedDrones) == 0 {
+	drones := job.involvedDrones
+	if r.transfers.IsShared(job.ingress) && job.missedQueries+job.missedHolderQueries == 0 && job.token.drone != 0 {
+		drones = []mesh.NodeID{job.token.drone} // each other drone costs relayed frames, and matters only if this one is silent
+	}
+	if r.sendQueries(job, drones) || len(job.involvedDrones) == 0 {
 		job.missedQueries++
 		job.missedHolderQueries++
 	}
