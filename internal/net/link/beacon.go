@@ -215,7 +215,7 @@ func (n *Neighbor) takeBeaconRequest() bool {
 
 // queueLatestBeacon spares a new neighbor the wait for the next broadcast.
 func (n *Neighbor) queueLatestBeacon() {
-	if latest := n.radio.beacon.latest; latest != nil {
+	if latest := n.radio.beacon.latest; latest != nil && (n.local.selector == nil || n.local.now < n.radio.beacon.dueTime) { // or else a newer one follows
 		d := newDatagram(mesh.ClassControl, nil, latest)
 		d.isBeacon = true
 		n.queues[mesh.ClassControl].pushDatagram(d)

@@ -19,40 +19,65 @@ type accessControl struct {
 	server    *access.Server // of a drone
 	roamer    *access.Roamer // of a handheld
 
-	advertisement access.Advertisement // scratch
-	departed      []mesh.NodeID        // the handhelds whose links the next Tick closes
+	advertisement  access.Advertisement // scratch
+	departed       []mesh.NodeID        // the handhelds whose links the next Tick closes
+	arrivals       []arrival            // that the next Tick reports
+	nextReviewTime time.Duration
+
+	// A handheld's present or latest drone, and the one before, until a beacon has named that.
+	drone, previousDrone mesh.NodeID
 }
 
+type arrival struct{ handheld, previousDrone mesh.NodeID }
+
 func newAccessControl(config Config, router *Router) (a *accessControl, err error) {
-	a = &accessControl{router: router, neighbors: router.neighborTable}
+	a = &accessControl{router: router, neighbors: router.neighborTable, nextReviewTime: config.Environment.Clock.Now()}
 	switch {
 	case config.AccessRadio == nil:
 	case config.Environment.Self.ID.IsDrone():
 		a.server, err = access.NewServer(config.Environment, *config.AccessRadio, a)
+		router.parking.isAwaited = router.drone.isAwaitingNews
 	default:
 		a.roamer, err = access.NewRoamer(config.Environment, *config.AccessRadio, a, a.GetMotion)
 		config.Link.SetSelector(a.roamer)
+		router.parking.isAwaited = func(mesh.NodeID) bool { return a.roamer.IsHandingOver() }
 	}
 	return a, err
 }
 
 func (a *accessControl) runTimers() {
-	for _, id := range a.departed {
-		a.CloseLink(id)
-	}
-	a.departed = a.departed[:0]
+	now := a.neighbors.environment.Clock.Now()
 	if a.server != nil {
 		a.server.Tick()
+		a.reviewClients(now)
 	} else if a.roamer != nil {
 		a.roamer.Tick()
 	}
+	a.router.releaseParked(now)
+}
+
+func (a *accessControl) reviewClients(now time.Duration) {
+	if now >= a.nextReviewTime {
+		a.nextReviewTime, a.departed = now+reviewInterval, a.router.drone.listMovedHandhelds(a.departed)
+	}
+	for _, id := range a.departed {
+		a.CloseLink(id)
+	}
+	for _, arrived := range a.arrivals {
+		a.router.drone.reportArrival(arrived.handheld, arrived.previousDrone)
+	}
+	a.departed, a.arrivals = a.departed[:0], a.arrivals[:0]
 }
 
 // accessMarker starts a beacon that has an access part after its motion. A motion starts with 0 or 1.
 const accessMarker = 2
 
-// appendBeacon appends the node's motion, and then a drone's advertisement.
+// appendBeacon appends the node's motion, and then a drone's advertisement or a handheld's previous drone.
 func (a *accessControl) appendBeacon(buffer wire.Buffer, radioInterface link.Interface, now time.Duration) wire.Buffer {
+	if previous := a.previousDrone; previous != 0 {
+		a.previousDrone = 0
+		return appendMotion(buffer.Byte(accessMarker), a.GetMotion()).Node(previous)
+	}
 	if a.server == nil {
 		return appendMotion(buffer, a.GetMotion())
 	}
@@ -68,11 +93,17 @@ func (a *accessControl) readBeacon(reader *wire.Reader, n *neighbor, now time.Du
 		*reader = afterMarker
 	}
 	motion := readMotion(reader, now)
-	if hasAccessPart {
-		a.advertisement.Decode(reader, n.id, motion)
+	if !hasAccessPart {
+		return motion
 	}
-	switch {
-	case !hasAccessPart || reader.Err() != nil || !n.id.IsDrone():
+	if n.id.IsHandheld() {
+		if previous := reader.Node(); a.server != nil && previous.IsDrone() {
+			a.arrivals = append(a.arrivals, arrival{n.id, previous})
+		}
+		return motion
+	}
+	switch a.advertisement.Decode(reader, n.id, motion); {
+	case reader.Err() != nil:
 	case a.server != nil:
 		a.server.HandleAdvertisement(&a.advertisement)
 	case a.roamer != nil:
@@ -81,14 +112,17 @@ func (a *accessControl) readBeacon(reader *wire.Reader, n *neighbor, now time.Du
 	return motion
 }
 
-func (a *accessControl) handleLinkUp() {
+func (a *accessControl) handleLinkUp(id mesh.NodeID) {
 	if a.roamer != nil {
+		if id != a.drone {
+			a.drone, a.previousDrone = id, a.drone
+		}
 		a.neighbors.layer.RefreshBeacon(link.InterfaceAccess) // it names the new anchor
 	}
 }
 
 func (a *accessControl) handleLeave(handheld mesh.NodeID) {
-	if handheld.IsHandheld() {
+	if handheld.IsHandheld() && a.server != nil {
 		a.departed = append(a.departed, handheld)
 	}
 }

@@ -39,6 +39,7 @@ type forwarder struct {
 	role        role
 	directory   *directory // nil on a handheld
 	sealer      sealer
+	parking     parkingQueue
 
 	handlers      [mesh.ProtocolCount]mesh.Handler
 	loopback      []loopbackDatagram
@@ -87,6 +88,9 @@ func (f *forwarder) Send(destination mesh.NodeID, protocol mesh.Protocol, class 
 	case destination == 0 || len(payload) > mesh.MaxPayloadBytes:
 		f.countEvent("route_dropped_invalid")
 		return false
+	case destination != f.environment.Self.ID && f.parking.shouldPark(destination, class):
+		f.parkDatagram(destination, class, []byte{byte(protocol)}, payload)
+		return true
 	case destination != f.environment.Self.ID:
 		return f.originateDatagram(destination, protocol, class, payload, 0)
 	case len(f.loopback) >= maxLoopbackCount:
@@ -251,6 +255,10 @@ func (f *forwarder) exchangeLocations(e *envelope) {
 }
 
 func (f *forwarder) forwardEnvelope(e *envelope, class mesh.Class, now time.Duration) {
+	if f.parking.shouldPark(e.destination, class) {
+		f.parkDatagram(e.destination, class, e.appendHeader(nil, now), e.body)
+		return
+	}
 	selected := f.selectNextHop(query{e.destination, class, e.progress}, now)
 	if selected.next == nil {
 		f.countEvent("route_dropped_no_route")

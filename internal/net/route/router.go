@@ -210,7 +210,7 @@ func (h *linkHandler) HandleLinkUp(up *link.Neighbor) {
 	if n := h.addNeighbor(up); h.drone != nil {
 		h.drone.handleLinkUp(n)
 	}
-	h.access.handleLinkUp()
+	h.access.handleLinkUp(up.Peer.ID)
 }
 
 func (h *linkHandler) HandleLinkDown(down *link.Neighbor) {
@@ -222,5 +222,7 @@ func (h *linkHandler) HandleLinkDown(down *link.Neighbor) {
 }
 
 func (h *linkHandler) HandleUndelivered(down *link.Neighbor, class mesh.Class, data []byte, _ time.Duration) {
-	h.rerouteDatagram(down, class, data)
+	if !h.parkUndelivered(down.Peer.ID, class, data) {
+		h.rerouteDatagram(down, class, data)
+	}
 }
