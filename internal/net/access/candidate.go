@@ -36,9 +36,10 @@ const (
 	unknownLoadDB, signalDecayDB = 3, 0.2
 	// guessedSNRDB is assumed for an advertised drone without a position or a measurement.
 	guessedSNRDB = 16
-	// Below weakSNRDB, frames fail at any rate, so each decibel counts twice.
-	weakSNRDB = 8
-	// islandPenaltyDB applies to a drone that reaches less than half as many drones as another candidate. The present drone
+	// Below weakSNRDB, frames fail at any rate, so each decibel counts twice. Above strongSNRDB, most of a frame's
+	// airtime does not depend on the rate, so each counts half.
+	weakSNRDB, strongSNRDB = 8, 17
+	// islandPenaltyDB applies to a drone that reaches no other, or less than half as many as another candidate. The present drone
 	// gets islandDelay to find its routes.
 	islandPenaltyDB, islandDelay = 30, 2 * time.Second
 )
@@ -193,7 +194,7 @@ func (t *candidateTable) getScore(c, reference *candidate, isJoined bool, now ti
 	if c.Channel == 0 {
 		s.loadDB = unknownLoadDB
 	}
-	s.signalDB -= max(weakSNRDB-s.signalDB, 0)
+	s.signalDB -= max(weakSNRDB-s.signalDB, (s.signalDB-strongSNRDB)/2, 0)
 	if t.isOnIsland(c) && (now-t.connectedTime >= islandDelay || reference == nil || c.reachableCount != reference.reachableCount) {
 		s.signalDB -= islandPenaltyDB
 	}
@@ -201,7 +202,7 @@ func (t *candidateTable) getScore(c, reference *candidate, isJoined bool, now ti
 }
 
 func (t *candidateTable) isOnIsland(c *candidate) bool {
-	return c.reachableCount > 0 && slices.ContainsFunc(t.candidates, func(other *candidate) bool { return 2*c.reachableCount < other.reachableCount })
+	return c.reachableCount == 1 || c.reachableCount > 0 && slices.ContainsFunc(t.candidates, func(other *candidate) bool { return 2*c.reachableCount < other.reachableCount })
 }
 
 // selectBest returns the best candidate that isEligible admits, or nil.

@@ -67,7 +67,7 @@ func (a *Advertisement) AppendTo(buffer wire.Buffer, now time.Duration) wire.Buf
 		neighbor := &a.Neighbors[index]
 		// The age is rounded up, so that a cell that drones pass back and forth expires.
 		field, hasPosition := int((now-neighbor.Time)/ageUnit+1)<<1, a.Motion.Valid && neighbor.Motion.Valid
-		buffer = neighbor.Status.appendTo(buffer.Node(neighbor.Drone))
+		buffer = neighbor.appendTo(buffer.Node(neighbor.Drone))
 		if !hasPosition {
 			buffer = buffer.Size(field)
 		} else {

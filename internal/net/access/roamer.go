@@ -29,7 +29,7 @@ const (
 	// A review hands over with a probability that reaches 1 at this further gain. All handhelds of a crowd see the same
 	// outdated loads, so a gain in load must move only a few of them at a time.
 	certainSignalGainDB, certainLoadGainDB = 3, 60
-	// guessInterval is the least time between two handovers to drones whose SNR is guessed.
+	// guessInterval is the least time between two handovers to drones whose SNR is guessed, or two scans away from a drone that reaches no other.
 	guessInterval = 8 * time.Second
 	// maxPostponement bounds how long a due handover waits for the link to become idle.
 	maxPostponement = 10 * time.Second
@@ -106,7 +106,7 @@ func NewRoamer(environment *mesh.Environment, accessRadio Radio, links Links, ge
 		deadline:   now + dwellTime + time.Duration(environment.Random.Float64()*float64(retuneTime)), // handhelds that start together join at different times
 		listenTime: now, scanIndex: -1, switchTime: mesh.Never, handoverDueTime: mesh.Never, postponedUntil: now, guessTime: now,
 	}
-	r.table = candidateTable{radio: &r.radio, getMotion: getMotion}
+	r.table = candidateTable{radio: &r.radio, getMotion: getMotion, connectedTime: now}
 	r.channel = &r.radio.Channels[environment.Random.IntN(len(r.radio.Channels))]
 	return r, r.radio.configureChannel(r.channel)
 }
@@ -139,7 +139,7 @@ func (r *Roamer) HandleAdvertisement(advertisement *Advertisement, reachableCoun
 		return
 	}
 	if !r.table.isOnIsland(r.selected) {
-		r.table.connectedTime = now
+		r.table.connectedTime, r.scanIndex = now, -1
 	}
 	if r.selected.channel != r.channel {
 		r.switchTime = now + advertisement.SwitchDelay
@@ -229,6 +229,10 @@ func (r *Roamer) findDrone(now time.Duration) {
 		r.startJoin(best, now)
 		return
 	}
+	r.scanChannel(now)
+}
+
+func (r *Roamer) scanChannel(now time.Duration) {
 	r.environment.Counters["access_scanned_channels"]++
 	r.state = stateScanning
 	r.scanCount++
@@ -255,7 +259,7 @@ func (r *Roamer) advanceJoin(now time.Duration) {
 	switch {
 	case isUp && heardTime >= r.deadline-joinTimeout:
 		r.state, r.latest, r.heardTime = stateLinked, r.selected, heardTime
-		r.failureCount, r.selected.failureCount, r.scanIndex = 0, 0, -1
+		r.failureCount, r.selected.failureCount = 0, 0
 		r.deadline = now + time.Duration(r.environment.Random.Float64()*float64(reviewInterval))
 	case now >= r.deadline:
 		r.environment.Counters["access_join_failures"]++
@@ -308,6 +312,12 @@ func (r *Roamer) reviewDrone(now time.Duration) {
 	best, bestScore := r.table.selectBest(r.selected, now, func(c *candidate) bool {
 		return c != r.selected && (now >= r.guessTime || !r.table.isGuessed(c, now))
 	})
+	if isAlone := r.selected.reachableCount == 1 && (best == nil || r.table.isOnIsland(best)); isAlone && !isBusy && len(r.radio.Channels) > 1 &&
+		now >= max(r.guessTime, r.table.connectedTime+guessInterval) {
+		r.guessTime = now + guessInterval
+		r.scanChannel(now) // a drone without the mesh cannot advertise the others
+		return
+	}
 	if best == nil {
 		return
 	}

@@ -147,7 +147,7 @@ func (s *Server) GetAdvertisement(isForHandhelds bool) Advertisement {
 	now := s.environment.Clock.Now()
 	s.advertised = s.advertised[:0]
 	for _, cell := range s.listNeighbors(now) {
-		if len(s.advertised) < maxNeighborCount && (s.neighborhood.IsReachable(cell.Drone) || now-s.startTime < startDuration) {
+		if len(s.advertised) < maxNeighborCount && s.neighborhood.IsReachable(cell.Drone) {
 			s.advertised = append(s.advertised, cell)
 		}
 	}

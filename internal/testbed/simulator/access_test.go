@@ -1,0 +1,186 @@
+package simulator
+
+import (
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/internal/base/geo"
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/net/radio"
+	"github.com/vuhara/swarmnet/internal/testbed/model/scenario"
+)
+
+const (
+	stationaryDrones = "{name: fleet, count: 9, speed_mps: [0, 0]}"
+	movingDrones     = "{name: fleet, count: 9, pattern: waypoint, speed_mps: [40, 40]}"
+	tenHandhelds     = "{name: team, count: 10}"
+)
+
+// newAccessFixture returns a swarm on three radios over a square of sideM, without load.
+func newAccessFixture(t *testing.T, sideM int, drones, handhelds string, wrapNavigator func(mesh.NodeID, geo.Navigator) geo.Navigator) *fixture {
+	parsed, err := scenario.Parse(fmt.Sprintf(`
+seed: 1
+duration_s: 120
+area: {width_m: %d, height_m: %[1]d}
+drones: [%s]
+handhelds: [%s]
+radio: {wifi: {profile: three_radio}}`, sideM, drones, handhelds))
+	require.NoError(t, err)
+	return startFixture(t, Config{Scenario: parsed, WrapNavigator: wrapNavigator})
+}
+
+// findDroneOf returns the drone to which handheld has its link, or 0.
+func (f *fixture) findDroneOf(handheld mesh.NodeID) mesh.NodeID {
+	links := f.GetStack(handheld).Router.GetDroneLinks()
+	require.LessOrEqual(f.t, len(links), 1)
+	if len(links) == 0 {
+		return 0
+	}
+	return links[0].Peer.ID
+}
+
+// countClients returns the number of handhelds by their drone, and under 0 those without one.
+func (f *fixture) countClients() map[mesh.NodeID]int {
+	counts := map[mesh.NodeID]int{}
+	for _, handheld := range f.handhelds {
+		counts[f.findDroneOf(handheld.id)]++
+	}
+	return counts
+}
+
+func (f *fixture) getAccessChannel(id mesh.NodeID) uint16 {
+	return f.getNode(id).port.ListDevices()[0].Survey().ID
+}
+
+func TestHandheldsJoinADroneNearBy(t *testing.T) {
+	for name, c := range map[string]struct {
+		wrapNavigator func(mesh.NodeID, geo.Navigator) geo.Navigator
+		maxDistanceM  float64
+	}{"with GPS": {nil, 900}, "without GPS": {RemoveFix, 1800}} {
+		f := newAccessFixture(t, 2400, stationaryDrones, "{name: team, count: 30}", c.wrapNavigator)
+		f.Run(5 * time.Second)
+		f.waitUntil(2*time.Second, "link of every handheld", func() bool { return f.countClients()[0] == 0 })
+		channels, clientCount := map[uint16]bool{}, 0
+		for _, drone := range f.drones {
+			channels[f.getAccessChannel(drone.id)] = true
+			clientCount += len(drone.drone.Router.GetHandheldLinks())
+		}
+		assert.Len(t, channels, len(f.drones), name)
+		assert.Equal(t, len(f.handhelds), clientCount, "%s: a drone has no link to another's handhelds", name)
+		for _, handheld := range f.handhelds {
+			assert.Less(t, f.GetPosition(handheld.id).Distance(f.GetPosition(f.findDroneOf(handheld.id))), c.maxDistanceM, name)
+		}
+	}
+}
+
+func TestHandoversLoseNoDatagram(t *testing.T) {
+	const datagramCount, interval, marker = 600, 50 * time.Millisecond, 0xee
+	f := newAccessFixture(t, 2000, movingDrones, "{name: team, count: 20}", nil)
+	f.Run(5 * time.Second)
+	type key struct {
+		receiver mesh.NodeID
+		number   uint16
+	}
+	pending, startCount := map[key]bool{}, f.GetCounters()["access_handovers"]
+	f.FilterDatagram = func(receiver mesh.NodeID, datagram Datagram) bool {
+		isOfTest := datagram.Protocol == mesh.ProtocolPresence && len(datagram.Payload) == 3 && datagram.Payload[0] == marker
+		if isOfTest {
+			delete(pending, key{receiver, binary.BigEndian.Uint16(datagram.Payload[1:])})
+		}
+		return !isOfTest
+	}
+	for number := range uint16(datagramCount) {
+		for index, handheld := range f.handhelds {
+			receiver := f.handhelds[(index+1)%len(f.handhelds)].id
+			pending[key{receiver, number}] = true
+			require.True(t, handheld.handheld.Router.Send(receiver, mesh.ProtocolPresence, mesh.ClassMessage, binary.BigEndian.AppendUint16([]byte{marker}, number)))
+		}
+		f.Run(interval)
+	}
+	f.Run(2 * time.Second)
+	require.GreaterOrEqual(t, f.GetCounters()["access_handovers"]-startCount, uint64(8))
+	assert.Empty(t, pending)
+}
+
+func TestPostponedHandoverWaitsForAtMostTenSeconds(t *testing.T) {
+	f := newAccessFixture(t, 2000, movingDrones, "{name: team, count: 20}", nil)
+	f.Run(5 * time.Second)
+	f.waitUntil(2*time.Second, "link of every handheld", func() bool {
+		return !slices.ContainsFunc(f.handhelds, func(n *node) bool { return n.handheld.Router.IsHandingOver() })
+	})
+	startCount := f.GetCounters()["access_handovers"]
+	for _, handheld := range f.handhelds {
+		handheld.handheld.Router.PostponeHandover(time.Hour)
+	}
+	f.Run(9 * time.Second)
+	assert.Equal(t, startCount, f.GetCounters()["access_handovers"])
+	f.Run(30 * time.Second)
+	assert.Greater(t, f.GetCounters()["access_handovers"], startCount)
+}
+
+func TestHandheldReachesAnotherDroneSoonAfterItsDroneFails(t *testing.T) {
+	f := newAccessFixture(t, 1800, stationaryDrones, tenHandhelds, nil)
+	f.Run(5 * time.Second)
+	failed := f.findDroneOf(sender)
+	f.Kill(failed)
+	f.waitUntil(1300*time.Millisecond, "link to another drone", func() bool { counts := f.countClients(); return counts[0]+counts[failed] == 0 })
+	f.storeMessages(1)
+}
+
+func TestHandheldLeavesADroneThatHasLostTheMesh(t *testing.T) {
+	f := newAccessFixture(t, 1800, stationaryDrones, tenHandhelds, nil)
+	f.Run(5 * time.Second)
+	isolated := f.findDroneOf(sender)
+	dropMeshPackets := func(receiver mesh.NodeID, packet radio.Packet) bool {
+		source := mesh.NodeID(packet.Source)
+		return !receiver.IsDrone() || !source.IsDrone() || receiver != isolated && source != isolated
+	}
+	f.FilterPacket = dropMeshPackets
+	f.waitUntil(15*time.Second, "link to another drone", func() bool { counts := f.countClients(); return counts[0]+counts[isolated] == 0 })
+	f.Run(10 * time.Second)
+	assert.Zero(t, f.countClients()[isolated])
+
+	f.Kill(sender)
+	f.FilterPacket = func(receiver mesh.NodeID, packet radio.Packet) bool { // the restarted handheld hears the isolated drone first
+		source := mesh.NodeID(packet.Source)
+		return dropMeshPackets(receiver, packet) && (receiver != sender || source == isolated)
+	}
+	f.Restart(scenario.DiskSame, sender)
+	f.waitUntil(15*time.Second, "link to the isolated drone", func() bool { return f.findDroneOf(sender) == isolated })
+	f.FilterPacket = dropMeshPackets
+	f.waitUntil(30*time.Second, "link to another drone", func() bool { return !slices.Contains([]mesh.NodeID{0, isolated}, f.findDroneOf(sender)) })
+}
+
+func TestCrowdSpreadsOverSeveralDrones(t *testing.T) {
+	f := newAccessFixture(t, 2400, stationaryDrones, "{name: crowd, count: 300, placement: {kind: point, at: [1200, 1200], radius_m: 50}}", nil)
+	f.Run(15 * time.Second)
+	startCount := f.GetCounters()["access_handovers"]
+	f.Run(10 * time.Second)
+	counts := f.countClients()
+	assert.Less(t, slices.Max(slices.Collect(maps.Values(counts))), 128, "a radio's peers: %v", counts)
+	assert.Less(t, counts[0], 5)
+	assert.Less(t, f.GetCounters()["access_handovers"]-startCount, uint64(60), "the crowd does not oscillate")
+}
+
+func TestHandheldsFollowADroneThatLeavesARadarChannel(t *testing.T) {
+	const firstRadarFrequencyMHz = 5260
+	f := newAccessFixture(t, 2400, stationaryDrones, "{name: team, count: 40}", nil)
+	f.Run(5 * time.Second)
+	drone := f.drones[7].id
+	require.GreaterOrEqual(t, f.getAccessChannel(drone), uint16(firstRadarFrequencyMHz))
+	clientCount, before := f.countClients()[drone], f.GetCounters()
+	require.Positive(t, clientCount)
+	f.Apply(scenario.Event{Kind: scenario.EventRadar, Center: scenario.Position{1200, 1200}, RadiusM: 5000, ForS: 30})
+	f.Run(1600 * time.Millisecond)
+	assert.NotZero(t, f.getAccessChannel(drone))
+	assert.Less(t, f.getAccessChannel(drone), uint16(firstRadarFrequencyMHz))
+	assert.InDelta(t, clientCount, f.countClients()[drone], 1)
+	assert.Equal(t, before["access_drones_lost"], f.GetCounters()["access_drones_lost"])
+}
