@@ -18,8 +18,8 @@ const (
 	// A batch leaves before its hold has passed once its datagrams have together waited for holdsPerFrame holds, or
 	// once it has fullBatchBytes. That one also takes a faster lane, so the nodes with a backlog get the channel first.
 	holdsPerFrame, fullBatchBytes = 6, 12 << 10
-	// Bulk waits for at most maxBulkHold, or until it has fullBurstBytes.
-	maxBulkHold, fullBurstBytes = 20 * time.Millisecond, 48 << 10
+	// fullBurstBytes end the hold of bulk.
+	fullBurstBytes = 48 << 10
 	// The acknowledgement delays of a shared channel without load. Up to promptAckDelay, an acknowledgement takes a fast lane.
 	urgentAckDelay, promptAckDelay, minBatchAckDelay = 10 * time.Millisecond, 30 * time.Millisecond, 40 * time.Millisecond
 	// backgroundTurn is the number of segments in laneBulk of which ClassBackground gets one against ClassBulk.
@@ -34,16 +34,24 @@ const (
 	laneFast              // several urgent packets, and batches that cannot wait
 	laneBatch
 	laneBulk
+	laneThirdVoice // laneVoice on the third radio
+	laneThirdBulk
 	laneCount
 )
 
 var laneCategories = [laneCount]radio.Category{
 	laneVoice: radio.CategoryVoice, laneFast: radio.CategoryVideo, laneBatch: radio.CategoryBestEffort, laneBulk: radio.CategoryBackground,
+	laneThirdVoice: radio.CategoryVoice, laneThirdBulk: radio.CategoryBackground,
 }
+
+func (l lane) isThird() bool { return l >= laneThirdVoice }
+
+func (l lane) isBulk() bool { return l == laneBulk || l == laneThirdBulk }
 
 // burstTransport is the transport of a link on a shared channel.
 type burstTransport struct {
 	*Neighbor
+	policy *holdPolicy
 	// The datagrams that wait for a batch: the time of the first, their number, and the sum of their times after the first.
 	heldTime, heldOffsetSum time.Duration
 	heldCount               int
@@ -54,11 +62,13 @@ type burstTransport struct {
 	ackTime     time.Duration // when the latest acknowledgement arrived
 	delays      [laneCount]delayEstimator
 	segmentLoss float64
+	isOffered   bool // the datagrams, in the present series of probes
 	meter       burstMeter
+	third       thirdPath
 }
 
 func newBurstTransport(n *Neighbor) *burstTransport {
-	return &burstTransport{Neighbor: n, deferredTime: mesh.Never}
+	return &burstTransport{Neighbor: n, policy: &holdPolicies[n.radio.kind], deferredTime: mesh.Never}
 }
 
 func (b *burstTransport) recordDatagram(class mesh.Class) {
@@ -70,7 +80,7 @@ func (b *burstTransport) recordDatagram(class mesh.Class) {
 			b.bulkHeldTime = now
 		}
 	case class == mesh.ClassBackground || class == mesh.ClassDeferred && b.radio.kind == InterfaceAccess:
-		b.deferredTime = min(b.deferredTime, now+b.radio.scaleByContention(holdPolicies[b.radio.kind].maxDeferral))
+		b.deferredTime = min(b.deferredTime, now+b.radio.contention.getWait(b.policy.deferral))
 	case b.heldCount == 0:
 		b.heldTime, b.heldOffsetSum, b.heldCount = now, 0, 1
 	default:
@@ -96,8 +106,12 @@ func (b *burstTransport) transmitPackets() time.Duration {
 	if b.session == nil {
 		return mesh.Never
 	}
-	b.radio.contention.readSurvey(&b.path)
+	b.readSurveys()
 	dueTime, r := mesh.Never, &b.session.receiver
+	if b.third.isCalled {
+		b.third.isCalled = false
+		b.sendBarePacket(0, laneThirdVoice)
+	}
 	if b.isUp && !b.isStalled() {
 		b.resendLostSegments()
 		b.sendUrgent()
@@ -108,7 +122,7 @@ func (b *burstTransport) transmitPackets() time.Duration {
 	}
 	dueTime = min(dueTime, b.runTimers())
 	if r.isAckPending && b.local.now >= r.ackTime {
-		b.sendBarePacket(0, b.selectLane(laneVoice))
+		b.sendBarePacket(0, b.selectLane(b.third.getAnswerLane()))
 	}
 	if r.isAckPending {
 		dueTime = min(dueTime, r.ackTime)
@@ -128,8 +142,10 @@ func (b *burstTransport) selectLane(promptLane lane) lane {
 func (b *burstTransport) sendUrgent() {
 	s, q := &b.session.sender, &b.queues[mesh.ClassUrgent]
 	selected := laneVoice
-	if q.backlogBytes+q.length*frameHeaderBytes > maxSegmentBytes || s.lanes[laneVoice].segmentCount >= maxVoiceCount {
+	if q.backlogBytes+q.length*frameHeaderBytes > maxSegmentBytes || s.lanes[laneVoice].segmentCount+s.lanes[laneThirdVoice].segmentCount >= maxVoiceCount {
 		selected = laneFast
+	} else if q.head != nil && b.prefersThird(0) {
+		selected = laneThirdVoice
 	}
 	for q.head != nil && s.canAddSegment(mesh.ClassUrgent) && s.lanes[laneFast].airBytes < urgentWindowBytes {
 		content := s.addSegment(mesh.ClassUrgent, b.local.now)
@@ -159,7 +175,7 @@ func (b *burstTransport) resetHolds() {
 
 // getBatchTime returns when the held datagrams leave.
 func (b *burstTransport) getBatchTime() time.Duration {
-	hold, dueTime := b.radio.getHold(), b.deferredTime
+	hold, dueTime := b.radio.contention.getWait(b.policy.hold), b.deferredTime
 	switch {
 	case b.getMessageBacklog() >= fullBatchBytes:
 		return b.local.now
@@ -168,7 +184,7 @@ func (b *burstTransport) getBatchTime() time.Duration {
 	case dueTime == mesh.Never || b.queues[mesh.ClassControl].head != nil: // recordDatagram sees no beacon or requeued datagram
 		return b.local.now
 	}
-	if r := &b.session.receiver; r.isAckPending {
+	if r := &b.session.receiver; r.isAckPending && (!r.isAckPrompt || !b.third.isAnswerDue) {
 		return min(dueTime, r.ackTime)
 	}
 	return dueTime
@@ -195,7 +211,7 @@ func (b *burstTransport) sendBatch() time.Duration {
 	if getInFlightBytes() >= batchWindowBytes {
 		selected = laneBatch
 	}
-	ackDelay := max(minBatchAckDelay, b.radio.scaleByContention(holdPolicies[b.radio.kind].maxAckDelay))
+	ackDelay := max(minBatchAckDelay, b.radio.contention.getWait(b.policy.ackDelay))
 	for canSend() {
 		class := mesh.ClassMessage
 		if !b.hasDatagramFor(class) {
@@ -217,15 +233,18 @@ func (b *burstTransport) sendBatch() time.Duration {
 // sendBulk sends a burst if one is due, and otherwise returns when it is.
 func (b *burstTransport) sendBulk() time.Duration {
 	s, now := &b.session.sender, b.local.now
-	inFlight, windowBytes := &s.lanes[laneBulk], b.getBulkWindowBytes()
-	if !b.hasBulk() || inFlight.airBytes >= windowBytes {
+	if !b.hasBulk() {
 		return mesh.Never
 	}
+	b.discoverThird()
+	selected := b.selectBulkLane()
+	getInFlightBytes := func() int { return s.lanes[laneBulk].airBytes + s.lanes[laneThirdBulk].airBytes }
+	inFlight, windowBytes := &s.lanes[selected], b.getBulkWindowBytes(selected)
 	backlogBytes := b.GetBacklog(mesh.ClassBulk) + b.GetBacklog(mesh.ClassBackground)
-	if dueTime := b.bulkHeldTime + b.radio.scaleByContention(maxBulkHold); now < dueTime && backlogBytes < fullBurstBytes {
+	if dueTime := b.bulkHeldTime + b.getContention(selected).getWait(b.policy.bulkHold); now < dueTime && backlogBytes < fullBurstBytes {
 		return dueTime
 	}
-	for (b.hasBulk() || b.hasSmallBackground()) && inFlight.airBytes < windowBytes && s.canAddSegment(mesh.ClassBulk) {
+	for (b.hasBulk() || b.hasSmallBackground()) && getInFlightBytes() < windowBytes && s.canAddSegment(mesh.ClassBulk) {
 		class := mesh.ClassBulk
 		b.bulkSegmentCount++
 		if b.queues[class].head == nil || b.queues[mesh.ClassBackground].head != nil && b.bulkSegmentCount%backgroundTurn == 0 {
@@ -234,11 +253,11 @@ func (b *burstTransport) sendBulk() time.Duration {
 		content, ackDelay := s.addSegment(class, now), promptAckDelay
 		s.fillSegment(content, &b.queues[class])
 		// A flow that fills its window needs an acknowledgement for each half of it.
-		if inFlight.unrequestedBytes += content.getAirBytes(); inFlight.unrequestedBytes > windowBytes/2 &&
-			inFlight.airBytes+b.GetBacklog(class) > windowBytes {
+		inFlight.unrequestedBytes += content.getAirBytes()
+		if sentBytes := getInFlightBytes() + content.getAirBytes(); inFlight.unrequestedBytes > windowBytes/2 && sentBytes+b.GetBacklog(class) > windowBytes {
 			inFlight.unrequestedBytes, ackDelay = 0, 0
 		}
-		b.sendOnLane(content, laneBulk, ackDelay)
+		b.sendOnLane(content, selected, ackDelay)
 	}
 	b.resetHolds()
 	return mesh.Never
@@ -250,8 +269,8 @@ func (b *burstTransport) sendOnLane(content *segment, selected lane, ackDelay ti
 	s.lostCount--
 	content.isLost, content.lane, content.ackDelay = false, selected, ackDelay
 	content.sentTime, content.departureTime, content.packetNumber = now, now, b.session.packetNumber+1
-	if selected == laneBulk && s.lanes[selected].segmentCount == 0 {
-		b.meter.startSpan(now)
+	if selected.isBulk() && s.lanes[selected].segmentCount == 0 {
+		b.getMeter(selected).startSpan(now + b.getMeanDelay(laneVoice))
 	}
 	s.lanes[selected].addSegment(content)
 	b.radio.recordClass(content.class)
@@ -260,13 +279,19 @@ func (b *burstTransport) sendOnLane(content *segment, selected lane, ackDelay ti
 
 func (b *burstTransport) sendContent(content *segment) {
 	// An acknowledgement would wait behind the whole burst.
-	packet, flags := b.beginPacket(0, content, content.lane != laneBulk)
+	packet, flags := b.beginPacket(0, content, !content.lane.isBulk())
 	marking := radio.Marking{Category: laneCategories[content.lane], Kind: radio.GetKind(content.class), ControlBytes: content.controlBytes}
-	b.sealAndSend(packet, flags, content, b.address, marking)
+	b.sealAndSend(packet, flags, content, b.getAddress(content.lane), marking)
 }
 
 // sendBarePacket transmits the pending acknowledgement, or a probe if flags has flagAckNow.
 func (b *burstTransport) sendBarePacket(flags byte, selected lane) {
-	packet, flags := b.beginPacket(flags, nil, true)
-	b.sealAndSend(packet, flags, nil, b.address, radio.Marking{Category: laneCategories[selected], Kind: radio.KindAcknowledgement})
+	b.sendBarePacketTo(b.getAddress(selected), flags, selected)
+}
+
+func (b *burstTransport) sendBarePacketTo(address radio.Address, flags byte, selected lane) {
+	marking := radio.Marking{Category: laneCategories[selected], Kind: radio.KindAcknowledgement}
+	// A broadcast is often lost, and must leave room for its header.
+	packet, flags := b.beginPacket(flags, nil, address == b.getAddress(selected))
+	b.sealAndSend(packet, flags, nil, address, marking)
 }

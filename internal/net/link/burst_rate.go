@@ -2,6 +2,8 @@ package link
 
 import (
 	"cmp"
+	"math"
+	"math/bits"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
@@ -9,42 +11,90 @@ import (
 )
 
 const (
+	// One stream of 802.11ac in 20 MHz has its slowest rate at weakSignalDBm and its fastest at strongSignalDBm. Twice the
+	// width needs 3 dB more. frameEfficiency is what remains of a rate in the largest frames, with typical retries.
+	weakSignalDBm, strongSignalDBm, slowestMbit, fastestMbit = -89, -69, 6.5, 65
+	baseWidthMHz, frameEfficiency                            = 20, 0.75
 	// minBurstSampleBytes is the least burst whose duration shows the rate rather than one wait for the channel.
 	minBurstSampleBytes = 16 << 10
-	// minFreeShare bounds the correction of a measured rate for other nodes' use of the channel.
-	minFreeShare = 0.1
+	// The expected rate counts as much as burstPriorTime of measured bursts, which are forgotten within burstMemory.
+	burstPriorTime, burstMemory = 40 * time.Millisecond, 3 * time.Second
 	// bulkWindowTime is the airtime that the bulk in flight may take on a slow link.
 	bulkWindowTime = 100 * time.Millisecond
 	// busyQueueDelay is the wait beyond the hold from which a link on a shared channel is busy.
 	busyQueueDelay = 150 * time.Millisecond
 )
 
-// burstMeter times the bulk that is in flight without a gap.
+// burstMeter estimates the rate of a link on one radio from its signal level, and corrects that by timing the bursts.
 type burstMeter struct {
+	signalDBm  float64
+	signalRate float64 // 0 if the radio reports no signal level or no width
+
+	// The span of bulk that has been in flight without a gap.
 	startTime  time.Duration
 	ackedBytes int
+	// The sums of the earlier spans' durations, as of sampleTime: at the expected rate, and measured on a free channel.
+	expectedSeconds, measuredSeconds float64
+	sampleTime                       time.Duration
 }
 
-func (m *burstMeter) startSpan(now time.Duration) { *m = burstMeter{startTime: now} }
+func (m *burstMeter) recordSignal(signalDBm float64, widthMHz int) {
+	const signalWeight = 0.125
+	m.signalDBm = cmp.Or(m.signalDBm, signalDBm)
+	m.signalDBm += (signalDBm - m.signalDBm) * signalWeight
+	doublingCount := bits.Len(uint(widthMHz/baseWidthMHz)) - 1
+	level := (m.signalDBm - 3*float64(doublingCount) - weakSignalDBm) / (strongSignalDBm - weakSignalDBm)
+	mbit := max((slowestMbit+(fastestMbit-slowestMbit)*min(level, 1))*float64(widthMHz)/baseWidthMHz, slowestMbit)
+	m.signalRate = mbit * frameEfficiency * 1e6 / 8
+}
 
-// measureBurst takes airBytes of laneBulk whose acknowledgement would have arrived at endTime without its delay.
-func (b *burstTransport) measureBurst(airBytes int, endTime time.Duration) {
-	m, w, now := &b.meter, &b.window, b.local.now
+func (m *burstMeter) startSpan(startTime time.Duration) { m.startTime, m.ackedBytes = startTime, 0 }
+
+func (m *burstMeter) getDecay(now time.Duration) float64 {
+	return math.Exp(float64(m.sampleTime-now) / float64(burstMemory))
+}
+
+// getRate returns the bytes of airtime per second on an otherwise idle channel. hint stands in for an unknown signalRate.
+func (m *burstMeter) getRate(now time.Duration, hint float64) float64 {
+	rate := cmp.Or(m.signalRate, hint)
+	if m.expectedSeconds == 0 {
+		return rate
+	}
+	decay, prior := m.getDecay(now), burstPriorTime.Seconds()
+	rate *= (m.expectedSeconds*decay + prior) / (m.measuredSeconds*decay + prior)
+	if m.signalRate > 0 {
+		return min(rate, m.signalRate/frameEfficiency)
+	}
+	return rate
+}
+
+// measureBurst takes airBytes of a bulk lane whose acknowledgement would have arrived at endTime without its delay.
+func (b *burstTransport) measureBurst(bulk lane, airBytes int, endTime time.Duration) {
+	m, now := b.getMeter(bulk), b.local.now
 	if m.ackedBytes += airBytes; m.ackedBytes < minBurstSampleBytes || endTime <= m.startTime {
 		return
 	}
-	freeTime := (endTime - m.startTime).Seconds() * max(1-b.radio.contention.otherShare, minFreeShare)
-	capacity, memory := w.getCapacity(now), capacityMemory.Seconds()
-	w.setCapacity(now, min((float64(m.ackedBytes)+capacity*memory)/(freeTime+memory), max(capacity, w.hint)))
+	decay := m.getDecay(now)
+	m.expectedSeconds = m.expectedSeconds*decay + float64(m.ackedBytes)/cmp.Or(m.signalRate, b.radio.linkHint)
+	m.measuredSeconds = m.measuredSeconds*decay + (endTime-m.startTime).Seconds()*b.getContention(bulk).getFreeShare()
+	m.sampleTime = now
 	m.startSpan(endTime)
 }
 
-func (b *burstTransport) getBulkWindowBytes() int {
-	return min(max(int(b.window.getCapacity(b.local.now)*bulkWindowTime.Seconds()), 2*minBurstSampleBytes), bulkWindowBytes)
+func (b *burstTransport) getRate(bulk lane) float64 {
+	return b.getMeter(bulk).getRate(b.local.now, b.radio.linkHint)
 }
 
-func (b *burstTransport) recordArrival(*radio.Packet, uint16) {
-	b.radio.contention.readSurvey(&b.path)
+func (b *burstTransport) getBulkWindowBytes(bulk lane) int {
+	return min(max(int(b.getRate(bulk)*bulkWindowTime.Seconds()), 2*minBurstSampleBytes), bulkWindowBytes)
+}
+
+func (b *burstTransport) recordArrival(packet *radio.Packet, _ uint16) {
+	b.third.recordArrival(packet)
+	b.readSurveys()
+	if widthMHz := b.local.widthsMHz[packet.Role]; packet.HasSignal && widthMHz >= baseWidthMHz {
+		b.getMeter(b.third.getAnswerLane()).recordSignal(packet.SignalDBm, widthMHz)
+	}
 	if b.silentProbeCount > 0 { // the datagrams that awaited an answer may leave
 		b.serveBy(b.local.now)
 	}
@@ -54,19 +104,19 @@ func (b *burstTransport) recordArrival(*radio.Packet, uint16) {
 func (*burstTransport) recordPacketNumber(int32, int) {}
 
 func (b *burstTransport) getBytesPerSecond() float64 {
-	return b.window.getCapacity(b.local.now) * payloadShare
+	return b.getRate(b.selectBulkLane()) * payloadShare
 }
 
 func (b *burstTransport) getMeanDelay(selected lane) time.Duration {
-	return cmp.Or(b.delays[selected].mean, b.radio.contention.delays[selected].mean, initialRoundTripTime)
+	return cmp.Or(b.delays[selected].mean, b.radio.delays[selected].mean, initialRoundTripTime)
 }
 
-func (b *burstTransport) describeLink(now time.Duration, description *mesh.Link) {
-	rate, hold := b.getBytesPerSecond(), b.radio.getHold()
-	freeRate := rate * max(1-b.radio.contention.otherShare, minFreeShare)
+func (b *burstTransport) describeLink(_ time.Duration, description *mesh.Link) {
+	rate, hold := b.getBytesPerSecond(), b.radio.contention.getWait(b.policy.hold)
+	freeRate := rate * b.getContention(b.selectBulkLane()).getFreeShare()
 	wait := b.getMeanDelay(laneBatch)/2 + getAirtime(float64(b.GetBacklog(mesh.ClassUrgent)+b.getMessageBacklog()), freeRate)
 	description.Loss, description.BytesPerSecond, description.GrantedBytesPerSecond = b.segmentLoss, rate, freeRate
-	description.RadioBytesPerSecond = b.radio.getCapacity() * payloadShare
+	description.RadioBytesPerSecond = rate // a channel carries one link at a time
 	description.RoundTrip, description.QueueDelay, description.Hold = b.getMeanDelay(laneVoice), hold+wait, hold
 	description.Timeout = timeoutAttemptCount*b.getLaneTimeout(laneVoice) + urgentAckDelay + hold + 2*b.getSpike()
 	description.IsBusy = wait > busyQueueDelay || b.lag > busyDelay || b.stall > maxSpike

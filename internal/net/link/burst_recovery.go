@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/net/radio"
 )
 
 // A lane delivers in order, so a segment is lost exactly if a later one of its lane has arrived. A timeout proves no
@@ -14,11 +15,18 @@ const (
 	// The least timeout of a lane, and the timeout before the first round trip of a link.
 	minLaneTimeout, initialLaneTimeout = 20 * time.Millisecond, 100 * time.Millisecond
 	maxBackoffCount                    = 4
-	// A link is stalled once burstStallCount probes are unanswered, and broken once burstBreakCount are.
-	burstStallCount, burstBreakCount = 2, 4
-	// minBreakSilence exceeds the time for which a radio is deaf after a change of channel.
-	minBreakSilence = 300 * time.Millisecond
+	// A link is stalled once burstStallCount probes are unanswered. On the mesh, the further ones are broadcasts: a
+	// radio would repeat a unicast eight times, and take the failures for a reason to lower its rate.
+	burstStallCount = 2
+	// stalledProbeInterval bounds the time until a link that has returned is used again.
+	stalledProbeInterval = 120 * time.Millisecond
+	// resumeCallDuration is for how long a broken mesh link is called. It exceeds most blockages.
+	resumeCallDuration = 3 * time.Second
 )
+
+// breakProbeCounts holds, by Interface, the unanswered probes that break a link. Those on access outlast a change of
+// channel. A stalled mesh link has given its datagrams to other routes, so it can wait for a short blockage to end.
+var breakProbeCounts = [interfaceCount]int{InterfaceMesh: burstStallCount + 8, InterfaceAccess: burstStallCount + 3}
 
 // laneState describes the segments that are in flight in one lane.
 type laneState struct {
@@ -42,13 +50,15 @@ func (l *laneState) addSegment(added *segment) {
 }
 
 func (b *burstTransport) processBody(content *body, _ int) {
+	b.third.isCalled = b.third.isCalled || content.flags&flagAckNow != 0 && b.third.isAnswerDue
 	if content.flags&flagAck == 0 {
 		return
 	}
 	now, s, ack := b.local.now, &b.session.sender, &content.ack
 	echoTime := ack.getEchoTime(now)
 	var arrivedNumbers [laneCount]uint32 // the highest packet number that has arrived
-	sampleLane, sampleNumber, bulkBytes := laneVoice, uint32(0), 0
+	var arrivedBytes [laneCount]int
+	sampleLane, sampleNumber := laneVoice, uint32(0)
 	s.window = slices.DeleteFunc(s.window, func(sent *segment) bool {
 		if !ack.contains(sent.sequence) {
 			return false
@@ -60,9 +70,7 @@ func (b *burstTransport) processBody(content *body, _ int) {
 			sampleLane, sampleNumber = sent.lane, sent.packetNumber
 		}
 		arrivedNumbers[sent.lane] = max(arrivedNumbers[sent.lane], sent.packetNumber)
-		if sent.lane == laneBulk {
-			bulkBytes += sent.getAirBytes()
-		}
+		arrivedBytes[sent.lane] += sent.getAirBytes()
 		b.segmentLoss *= 1 - packetLossWeight
 		b.releaseSegment(sent)
 		return true
@@ -71,12 +79,14 @@ func (b *burstTransport) processBody(content *body, _ int) {
 	if !b.local.mayHaveWrappedDelays && ack.holdTime < maxTimestampDifference && (sampleNumber != 0 || b.isProbing) {
 		sample := now - echoTime - ack.holdTime
 		b.delays[sampleLane].addSample(sample, 4)
-		b.radio.contention.delays[sampleLane].addSample(sample, 16)
+		b.radio.delays[sampleLane].addSample(sample, 16)
 	}
-	if bulkBytes > 0 {
-		b.measureBurst(bulkBytes, now-ack.holdTime)
+	for _, bulk := range [...]lane{laneBulk, laneThirdBulk} {
+		if arrivedBytes[bulk] > 0 {
+			b.measureBurst(bulk, arrivedBytes[bulk], now-ack.holdTime)
+		}
 	}
-	b.probeSeries, b.ackTime = probeSeries{}, now
+	b.probeSeries, b.ackTime, b.isOffered = probeSeries{}, now, false
 	if len(s.window) > 0 || b.hasBacklog() {
 		b.serveBy(now)
 	}
@@ -110,7 +120,7 @@ func (b *burstTransport) resendLostSegments() {
 	for index := 0; s.lostCount > 0; index++ {
 		if lost := s.window[index]; lost.isLost {
 			b.local.countEvent("link_retransmissions")
-			b.sendOnLane(lost, lost.lane, min(lost.ackDelay, minBatchAckDelay))
+			b.sendOnLane(lost, b.getResendLane(lost.lane), min(lost.ackDelay, minBatchAckDelay))
 		}
 	}
 }
@@ -121,7 +131,7 @@ func (b *burstTransport) getLaneTimeout(selected lane) time.Duration {
 	if timeout == 0 {
 		timeout = initialLaneTimeout
 	}
-	return max(timeout, b.radio.contention.delays[selected].getTimeout(), minLaneTimeout) + 2*b.lag
+	return max(timeout, b.radio.delays[selected].getTimeout(), minLaneTimeout) + 2*b.lag
 }
 
 // runTimers acts on overdue acknowledgements, and returns when it must run again.
@@ -139,12 +149,18 @@ func (b *burstTransport) runTimers() time.Duration {
 		case b.ackTime > now-timeout: // the link works
 			b.repeatLastSegment(l)
 			dueTime = min(dueTime, now+timeout<<l.backoffCount)
+			if index.isThird() {
+				b.checkThird()
+			}
 		default:
 			b.startProbing()
 		}
 	}
 	if b.isProbing {
 		return b.runProbes()
+	}
+	if b.session.sender.lostCount > 0 && b.isUp { // from abandonThird
+		return now
 	}
 	return dueTime
 }
@@ -163,38 +179,55 @@ func (b *burstTransport) runProbes() time.Duration {
 		b.local.table.broken = append(b.local.table.broken, b.Neighbor)
 		return now
 	}
-	if now < b.probeTime {
-		return b.probeTime
+	if now >= b.probeTime {
+		b.sendProbe()
 	}
-	if b.probeCount >= resumeProbeCount { // the answer moves both ends to the radio that carried it
-		b.address = b.addresses.selectNextAddress(now, b.address)
+	if b.isUp && b.isStalled() && !b.isOffered {
+		b.local.table.broken, b.isOffered = append(b.local.table.broken, b.Neighbor), true
+		return now
 	}
-	if voice := &b.session.sender.lanes[laneVoice]; voice.segmentCount > 0 && b.probeCount == 0 {
-		b.repeatLastSegment(voice)
-	} else {
-		b.local.countEvent("link_probes")
-		b.sendBarePacket(flagAckNow, laneVoice)
-	}
-	b.probeCount++
-	b.silentProbeCount++
-	timeout := b.getLaneTimeout(laneVoice)
-	if !b.isUp || b.probeCount > burstStallCount {
-		timeout = max(timeout, maxProbeInterval*2/3)
-	}
-	b.probeTime = now + timeout
-	if !b.isUp && b.probeCount >= resumeProbeCount+max(len(b.addresses)-1, 0) {
+	if !b.isUp && b.probeCount >= resumeProbeCount+max(len(b.addresses)-1, 0) && (b.radio.kind != InterfaceMesh || now-b.heardTime > resumeCallDuration) {
 		b.probeSeries = probeSeries{}
 		return mesh.Never
 	}
 	return b.probeTime
 }
 
-func (b *burstTransport) isStalled() bool {
-	return b.silentProbeCount > burstStallCount && b.local.now-b.seriesTime >= b.getStall()
+func (b *burstTransport) sendProbe() {
+	lanes, isFirst := &b.session.sender.lanes, b.probeCount == 0
+	isLikelyBlocked := b.probeCount >= burstStallCount || !b.isUp && b.local.now-b.heardTime > stalledProbeInterval
+	b.local.countEvent("link_probes")
+	switch {
+	case isFirst && lanes[laneVoice].segmentCount > 0:
+		b.repeatLastSegment(&lanes[laneVoice])
+	case isFirst && lanes[laneThirdVoice].segmentCount > 0:
+		b.repeatLastSegment(&lanes[laneThirdVoice])
+	case isFirst && lanes[laneThirdBulk].segmentCount > 0:
+		b.sendBarePacket(flagAckNow, laneThirdVoice)
+	case isLikelyBlocked && b.radio.kind == InterfaceMesh:
+		b.sendBarePacketTo(radio.BroadcastMesh, flagAckNow, laneVoice)
+	default:
+		if b.probeCount >= burstStallCount { // the answer moves both ends to the radio that carried it
+			b.address = b.addresses.selectNextAddress(b.local.now, b.address)
+		}
+		b.sendBarePacket(flagAckNow, laneVoice)
+	}
+	b.probeCount++
+	b.silentProbeCount++
+	b.isOffered = b.isOffered && !isFirst
+	timeout := b.getLaneTimeout(laneVoice)
+	if !b.isUp || b.probeCount > burstStallCount {
+		timeout = max(timeout, stalledProbeInterval)
+	}
+	b.probeTime = b.local.now + timeout
 }
 
+func (b *burstTransport) isStalled() bool {
+	return b.probeCount > burstStallCount && b.silentProbeCount > 0 && b.local.now-b.seriesTime >= b.getStall()
+}
+
+// isBroken allows a neighbor that is heard, but does not answer, twice the probes.
 func (b *burstTransport) isBroken() bool {
-	elapsed := b.local.now - b.seriesTime - 2*b.getStall()
-	isSilent := b.silentProbeCount >= burstBreakCount && b.local.now >= b.probeTime && elapsed >= minBreakSilence
-	return isSilent || b.probeCount >= 2*burstBreakCount && elapsed >= minBreakSilence
+	now, requiredCount := b.local.now, breakProbeCounts[b.radio.kind]
+	return (b.silentProbeCount >= requiredCount || b.probeCount >= 2*requiredCount) && now >= b.probeTime && now-b.seriesTime >= 2*b.getStall()
 }

@@ -10,25 +10,35 @@ import (
 const (
 	// A radio's survey is read at most once per surveyInterval, and averaged over contentionMemory.
 	surveyInterval, contentionMemory = 100 * time.Millisecond, 500 * time.Millisecond
+	// minFreeShare is what a radio wins on a channel that is never idle.
+	minFreeShare = 0.1
 )
 
-// holdPolicy says how long the links of one interface wait so that datagrams and acknowledgements share frames.
-type holdPolicy struct {
-	// The waits grow from zero at a busy share of idleShare to their maxima at saturatedShare.
-	idleShare, saturatedShare         float64
-	maxHold, maxDeferral, maxAckDelay time.Duration
+// wait grows from zero at a busy share of idleShare to maximum at saturatedShare.
+type wait struct {
+	idleShare, saturatedShare float64
+	maximum                   time.Duration
 }
+
+// holdPolicy says how long the links of one interface wait so that datagrams and acknowledgements share frames.
+type holdPolicy struct{ hold, bulkHold, deferral, ackDelay wait }
 
 // holdPolicies is indexed by Interface. A late acknowledgement delays the detection of a blocked mesh link. A handheld
 // has no other route, and so little traffic that only a long wait lets its acknowledgements share a frame.
 var holdPolicies = [interfaceCount]holdPolicy{
-	InterfaceMesh:   {idleShare: 0.15, saturatedShare: 0.65, maxHold: 250 * time.Millisecond, maxDeferral: time.Second, maxAckDelay: 400 * time.Millisecond},
-	InterfaceAccess: {idleShare: 0.05, saturatedShare: 0.35, maxHold: 60 * time.Millisecond, maxDeferral: 500 * time.Millisecond, maxAckDelay: 600 * time.Millisecond},
+	InterfaceMesh: {
+		hold: wait{0.15, 0.65, 250 * time.Millisecond}, bulkHold: wait{0.15, 0.65, 20 * time.Millisecond},
+		deferral: wait{0.05, 0.35, time.Second}, ackDelay: wait{0.05, 0.65, 400 * time.Millisecond},
+	},
+	InterfaceAccess: {
+		hold: wait{0.05, 0.35, 60 * time.Millisecond}, bulkHold: wait{0.05, 0.35, 20 * time.Millisecond},
+		deferral: wait{0.02, 0.1, 500 * time.Millisecond}, ackDelay: wait{0.02, 0.1, 800 * time.Millisecond},
+	},
 }
 
 // GetContentionWindows returns the value of radio.Settings.Windows that suits the link layer's use of the access categories.
 func GetContentionWindows(role radio.Role) [radio.CategoryCount]radio.ContentionWindow {
-	if role == radio.RoleMesh {
+	if role != radio.RoleAccess {
 		return [...]radio.ContentionWindow{
 			radio.CategoryVoice: {Min: 15, Max: 63}, radio.CategoryVideo: {Min: 31, Max: 255},
 			radio.CategoryBestEffort: {Min: 127, Max: 1023}, radio.CategoryBackground: {Min: 63, Max: 1023},
@@ -46,16 +56,15 @@ type contentionMeter struct {
 	surveyTime time.Duration // of the next reading
 	// busyShare is the part of the time in which the radio senses a carrier, and otherShare the part that is not its own.
 	busyShare, otherShare float64
-	delays                [laneCount]delayEstimator // of all links
 }
 
-// readSurvey updates the shares from the channel toward p, if a reading is due.
-func (m *contentionMeter) readSurvey(p *path) {
-	if p.local.now < m.surveyTime {
+// readSurvey updates the shares from the channel toward address, if a reading is due.
+func (m *contentionMeter) readSurvey(l *localNode, address radio.Address) {
+	if l.now < m.surveyTime {
 		return
 	}
 	previous := m.survey
-	m.survey, m.surveyTime = p.GetChannel(), p.local.now+surveyInterval
+	m.survey, m.surveyTime = l.surveyChannel(address), l.now+surveyInterval
 	elapsed, busyTime := m.survey.SampledAt-previous.SampledAt, m.survey.BusyTime-previous.BusyTime
 	if m.survey.ID != previous.ID || previous.SampledAt == 0 || elapsed <= 0 || busyTime < 0 {
 		return
@@ -66,17 +75,13 @@ func (m *contentionMeter) readSurvey(p *path) {
 	m.otherShare += (min(1, float64(otherTime)/float64(elapsed)) - m.otherShare) * weight
 }
 
-// scaleByContention returns the part of maximum that the load of the channel calls for.
-func (r *radioInterface) scaleByContention(maximum time.Duration) time.Duration {
-	policy := &holdPolicies[r.kind]
-	level := (r.contention.busyShare - policy.idleShare) / (policy.saturatedShare - policy.idleShare)
-	return time.Duration(float64(maximum) * min(max(level, 0), 1))
+// getWait returns the value of w at the present load.
+func (m *contentionMeter) getWait(w wait) time.Duration {
+	return time.Duration(float64(w.maximum) * min(max((m.busyShare-w.idleShare)/(w.saturatedShare-w.idleShare), 0), 1))
 }
 
-// getHold returns the longest time for which a datagram waits for others.
-func (r *radioInterface) getHold() time.Duration {
-	return r.scaleByContention(holdPolicies[r.kind].maxHold)
-}
+// getFreeShare returns the part of the time that other nodes leave to this radio.
+func (m *contentionMeter) getFreeShare() float64 { return max(1-m.otherShare, minFreeShare) }
 
 // delayEstimator averages the round trips of one lane, without the time for which acknowledgements were held.
 type delayEstimator struct{ mean, deviation time.Duration }

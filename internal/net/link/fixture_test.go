@@ -237,6 +237,7 @@ type testNode struct {
 	injected, arrived []radio.Packet
 	arrivedData       []byte
 
+	canReroute            func(data []byte) bool // the answer of HandleStalled
 	beaconPayload         string
 	beacons               map[mesh.NodeID]string
 	received, undelivered []receivedDatagram
@@ -274,6 +275,14 @@ func (n *testNode) HandleLinkDown(neighbor *Neighbor) {
 
 func (n *testNode) HandleUndelivered(neighbor *Neighbor, class mesh.Class, data []byte, _ time.Duration) {
 	n.undelivered = append(n.undelivered, receivedDatagram{neighbor.Peer, class, bytes.Clone(data), n.now})
+}
+
+func (n *testNode) HandleStalled(neighbor *Neighbor, class mesh.Class, data []byte) bool {
+	if n.canReroute != nil && n.canReroute(data) {
+		n.HandleUndelivered(neighbor, class, data, 0)
+		return true
+	}
+	return false
 }
 
 func (n *testNode) sendTo(id mesh.NodeID, class mesh.Class, data []byte) bool {

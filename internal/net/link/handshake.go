@@ -84,7 +84,9 @@ func (h *handshaker) receiveData(packet *radio.Packet) bool {
 	}
 	s := h.sessions[binary.LittleEndian.Uint32(packet.Data)>>8]
 	if s == nil {
-		h.sendSolicitation(packet.Source) // the sender holds a session that this node has lost
+		if packet.Role != radio.RoleThird {
+			h.sendSolicitation(packet.Source) // the sender holds a session that this node has lost
+		}
 		return false
 	}
 	return s.receivePacket(packet)

@@ -28,6 +28,7 @@ type radioInterface struct {
 	kind            Interface
 	hasCarrierSense bool // as a channel survey shows
 	contention      contentionMeter
+	delays          [laneCount]delayEstimator // of all links on a shared channel
 
 	estimator        rateEstimator
 	sampler          radioSampler

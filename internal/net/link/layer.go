@@ -43,6 +43,9 @@ type Handler interface {
 	// HandleUndelivered follows HandleLinkDown for each datagram that was queued or unacknowledged.
 	// The neighbor may have received it. age is the time since Send.
 	HandleUndelivered(neighbor *Neighbor, class mesh.Class, data []byte, age time.Duration)
+	// HandleStalled offers a queued or unacknowledged datagram of a link on a shared channel that has stalled but is still
+	// up. It reports whether the datagram has taken another route. Otherwise the link keeps it.
+	HandleStalled(neighbor *Neighbor, class mesh.Class, data []byte) bool
 }
 
 // Config holds the dependencies of a Layer.
@@ -50,6 +53,7 @@ type Config struct {
 	Environment *mesh.Environment
 	Keyring     *identity.Keyring
 	Radio       radio.Radio
+	Devices     []radio.Device // those that the node configures itself
 	Limits      radio.Limits
 	Tuning      Tuning
 }
@@ -72,6 +76,9 @@ type localNode struct {
 	lateness latenessMeter
 	// mayHaveWrappedDelays is set in a tick whose packets may have waited for longer than their timestamps can show.
 	mayHaveWrappedDelays bool
+
+	widthsMHz       [radio.RoleCount]int // of the Devices; 0 for a role without one
+	thirdContention contentionMeter
 
 	interfaces [interfaceCount]*radioInterface // a handheld's InterfaceMesh entry is nil
 	table      neighborTable
@@ -127,6 +134,9 @@ func New(config Config) (*Layer, error) {
 		now: now, dataTime: now, serviceTime: mesh.Never, packet: make([]byte, 0, radio.MTU),
 	}}
 	l.receive, l.table, l.handshaker = l.receivePacket, newNeighborTable(&l.localNode), newHandshaker(&l.localNode)
+	for _, device := range config.Devices {
+		l.widthsMHz[device.GetRole()] = device.ListChannels()[0].MaxWidthMHz
+	}
 	l.interfaces = newInterfaces(&l.localNode, config.Limits)
 	if err := l.rotateBeaconKeys(); err != nil {
 		return nil, fmt.Errorf("link: generate beacon keys: %w", err)
@@ -242,6 +252,8 @@ func (l *Layer) receivePacket(packet radio.Packet) {
 		switch packet.Data[0] {
 		case packetData:
 			isValid = l.handshaker.receiveData(&packet)
+		case packetCall:
+			isValid = l.receiveCall(&packet)
 		case packetMeshBeacon, packetAccessBeacon:
 			isValid = l.receiveBeacon(&packet)
 		default:

@@ -72,7 +72,7 @@ func (n *Neighbor) Describe(now time.Duration) mesh.Link {
 func (n *Neighbor) recordPacket(packet *radio.Packet, timestamp uint16) {
 	n.transport.recordArrival(packet, timestamp)
 	n.heardTime, n.heardRunningTime, n.silentProbeCount = n.local.now, n.local.getRunningTime(), 0
-	if packet.HasSignal {
+	if packet.HasSignal && packet.Role != radio.RoleThird {
 		n.signalSum += packet.SignalDBm
 		n.signalCount++
 	}

@@ -20,6 +20,7 @@ const (
 	packetResponse                   // sender (4), Noise message
 	packetSolicitation               // sender (4), and in a broadcast the solicited drone (4)
 	packetBulletin                   // a signed enrollment or revocation
+	packetCall                       // destination (4), a packetData; it is broadcast
 )
 
 const (

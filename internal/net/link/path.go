@@ -83,9 +83,11 @@ func (p *path) SetExpectedRateShare(share float64) { p.window.expectedShare = sh
 func (p *path) GetLoss() float64 { return p.loss }
 
 // GetChannel returns the latest survey of the channel toward the neighbor.
-func (p *path) GetChannel() mesh.Channel {
-	if surveyor, hasSurvey := p.local.radio.(radio.Surveyor); hasSurvey {
-		return surveyor.SurveyChannel(p.address)
+func (p *path) GetChannel() mesh.Channel { return p.local.surveyChannel(p.address) }
+
+func (l *localNode) surveyChannel(destination radio.Address) mesh.Channel {
+	if surveyor, hasSurvey := l.radio.(radio.Surveyor); hasSurvey {
+		return surveyor.SurveyChannel(destination)
 	}
 	return mesh.Channel{}
 }

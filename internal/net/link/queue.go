@@ -1,6 +1,7 @@
 package link
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -32,6 +33,7 @@ type datagram struct {
 	class          mesh.Class
 	isBeacon       bool
 	isRedundant    bool   // from SendRedundantly
+	isRerouted     bool   // by Handler.HandleStalled, so the link sends it no more
 	isCollected    bool   // by collectDatagrams
 	id             uint32 // of a fragmented datagram
 	sentBytes      int
@@ -110,7 +112,7 @@ func (n *Neighbor) HasUnacknowledged(class mesh.Class, queuedBy time.Duration) b
 	if n.session != nil {
 		for _, sent := range n.session.sender.window {
 			for _, f := range sent.frames {
-				if getQueueClass(f.datagram.class) == class { // the oldest, because each class is transmitted in order
+				if getQueueClass(f.datagram.class) == class && !f.datagram.isRerouted { // the oldest, because each class is transmitted in order
 					return f.datagram.queueTime <= queuedBy
 				}
 			}
@@ -120,11 +122,47 @@ func (n *Neighbor) HasUnacknowledged(class mesh.Class, queuedBy time.Duration) b
 	return head != nil && head.queueTime <= queuedBy
 }
 
+// offerDatagrams passes each unacknowledged datagram of n to Handler.HandleStalled once.
+func (n *Neighbor) offerDatagrams() {
+	var datagrams []*datagram // the Handler may add to the queues
+	for _, sent := range n.session.sender.window {
+		for _, f := range sent.frames {
+			if !f.datagram.isFragmented() || !slices.Contains(datagrams, f.datagram) {
+				datagrams = append(datagrams, f.datagram)
+			}
+		}
+	}
+	for class := range n.queues {
+		for d := n.queues[class].head; d != nil; d = d.next {
+			if d.sentBytes == 0 {
+				datagrams = append(datagrams, d)
+			}
+		}
+	}
+	for _, d := range datagrams {
+		d.isRerouted = d.isRerouted || !d.isBeacon && n.local.handler.HandleStalled(n, d.class, d.data)
+	}
+	for class := range n.queues {
+		n.queues[class].removeRerouted()
+	}
+}
+
+func (q *queue) removeRerouted() {
+	next := &q.head
+	for q.tail = nil; *next != nil; {
+		if d := *next; d.isRerouted {
+			*next, q.length, q.backlogBytes = d.next, q.length-1, q.backlogBytes-(len(d.data)-d.sentBytes)
+		} else {
+			q.tail, next = d, &d.next
+		}
+	}
+}
+
 // collectDatagrams removes and returns all unacknowledged datagrams of n: those in flight, then the queued ones.
 func (n *Neighbor) collectDatagrams() []*datagram {
 	var datagrams []*datagram
 	collect := func(d *datagram) {
-		if !d.isCollected {
+		if !d.isCollected && !d.isRerouted {
 			d.isCollected = true
 			datagrams = append(datagrams, d)
 		}

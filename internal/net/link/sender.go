@@ -50,6 +50,9 @@ func (s *segment) appendTo(packet []byte) []byte {
 	packet = binary.LittleEndian.AppendUint16(append(packet, encodeAckDelay(s.ackDelay)), s.sequence)
 	for _, f := range s.frames {
 		d := f.datagram
+		if d.isRerouted {
+			continue
+		}
 		header := uint16(f.length) | uint16(d.class)<<frameClassShift
 		if d.isBeacon {
 			header |= frameBeacon

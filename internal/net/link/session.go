@@ -97,14 +97,31 @@ func (n *Neighbor) sealAndSend(packet []byte, flags byte, content *segment, addr
 	packet[dataHeaderBytes] = flags
 	packet = s.sealer.Seal(packet[:dataHeaderBytes], l.makeNonce(s.packetNumber), packet[dataHeaderBytes:], packet[:dataHeaderBytes])
 	marking.ControlBytes = min(marking.ControlBytes, len(packet))
+	if address == radio.BroadcastMesh || address == radio.BroadcastThird {
+		packet = append(appendSenderHeader(nil, packetCall, n.Peer.ID), packet...)
+	}
 	l.radio.Send(address, packet, marking)
 	return len(packet)
+}
+
+// receiveCall unwraps a data packet that was broadcast. Unlike a unicast, it needs no address, and costs one
+// transmission if it does not arrive.
+func (l *localNode) receiveCall(packet *radio.Packet) bool {
+	if readSender(packet.Data) != l.self {
+		return len(packet.Data) > senderHeaderBytes
+	}
+	packet.Data = packet.Data[senderHeaderBytes:]
+	return l.handshaker.receiveData(packet)
 }
 
 // receivePacket opens and applies a data packet of s.
 func (s *session) receivePacket(packet *radio.Packet) bool {
 	n, data := s.neighbor, packet.Data
 	number := binary.LittleEndian.Uint32(data[4:])
+	// The third radio carries only the traffic of a link that is up.
+	if packet.Role == radio.RoleThird && (s != n.session || !n.isUp) {
+		return true
+	}
 	if s.opener == nil || !s.replay.isFresh(number) {
 		return false
 	}
@@ -120,7 +137,10 @@ func (s *session) receivePacket(packet *radio.Packet) bool {
 	n.recordPacket(packet, content.timestamp)
 	n.transport.recordPacketNumber(int32(number-s.replay.highest), getAirBytes(data))
 	if number > s.replay.highest {
-		n.address, s.receiver.echo, s.receiver.echoTime = packet.Source, content.timestamp, n.local.now
+		s.receiver.echo, s.receiver.echoTime = content.timestamp, n.local.now
+		if packet.Role != radio.RoleThird {
+			n.address = packet.Source
+		}
 	}
 	s.replay.markSeen(number)
 	return n.processBody(&content, getAirBytes(data))

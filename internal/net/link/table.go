@@ -22,7 +22,7 @@ type neighborTable struct {
 	local           *localNode
 	neighbors       map[mesh.NodeID]*Neighbor
 	up              []*Neighbor // in ascending ID order
-	broken          []*Neighbor // detected in Transmit, reported in Receive
+	broken          []*Neighbor // or stalled; detected in Transmit, reported in Receive
 	expiries        timer.Queue
 	revocationCount int
 }
@@ -88,6 +88,9 @@ func (t *neighborTable) reportChanges() {
 			t.setLinkDown(n)
 			n.isExpired = wasIdle
 			n.startResuming()
+		} else if n.isUp && n.isShared && n.IsStalled() {
+			t.local.countEvent("link_stalls")
+			n.offerDatagrams()
 		}
 	}
 	t.broken = t.broken[:0]

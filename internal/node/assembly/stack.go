@@ -45,6 +45,7 @@ type Stack struct {
 	duplicates  *duplicate.Detector
 	environment *mesh.Environment
 	store       store.Store
+	thirdRadio  *thirdRadio // nil if there is none
 
 	nextDiskCheckAt time.Duration
 }
@@ -62,8 +63,13 @@ func NewStack(config Config) (*Stack, error) {
 	if err != nil {
 		return nil, err
 	}
+	third, err := newThirdRadio(config.Devices, config.Tuning.WiFi.Third)
+	if err != nil {
+		return nil, err
+	}
 	links, err := link.New(link.Config{
-		Environment: config.Environment, Keyring: config.Keyring, Radio: config.Radio, Limits: config.Limits, Tuning: config.Tuning.Link,
+		Environment: config.Environment, Keyring: config.Keyring, Radio: config.Radio, Devices: config.Devices, Limits: config.Limits,
+		Tuning: config.Tuning.Link,
 	})
 	if err != nil {
 		return nil, err
@@ -82,7 +88,7 @@ func NewStack(config Config) (*Stack, error) {
 	transfers.DisableParity = config.Tuning.Link.DisableParity
 	return &Stack{
 		Keyring: config.Keyring, bulletins: bulletins, Link: links, Router: router, Transfers: transfers,
-		environment: config.Environment, store: config.Store, nextDiskCheckAt: config.Environment.Clock.Now(),
+		environment: config.Environment, store: config.Store, thirdRadio: third, nextDiskCheckAt: config.Environment.Clock.Now(),
 		duplicates: duplicate.NewDetector(duplicate.Config{Environment: config.Environment, Keyring: config.Keyring, Network: router, Links: links}),
 	}, nil
 }
@@ -93,6 +99,7 @@ func (s *Stack) BeginTick() {
 		s.nextDiskCheckAt = now + diskCheckInterval
 		s.environment.SetFault("disk", s.store.GetFault())
 	}
+	s.thirdRadio.avoidRadar(s.environment.Clock.Now())
 	s.Link.Receive()
 	s.Router.Tick()
 	s.bulletins.Tick()

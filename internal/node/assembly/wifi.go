@@ -5,6 +5,7 @@ type WiFiTuning struct {
 	Handheld DeviceTuning `yaml:"handheld"`
 	Access   DeviceTuning `yaml:"access"` // of a drone
 	Mesh     DeviceTuning `yaml:"mesh"`
+	Third    DeviceTuning `yaml:"third"`
 }
 
 // DeviceTuning overrides fields of radio.Settings. A zero field keeps its default.

@@ -26,7 +26,7 @@ type meshRadio struct {
 }
 
 // newMeshRadio puts the mesh radios of all drones on one channel, so that channels never split the swarm. It returns nil
-// if devices has no mesh radio. A third radio stays off.
+// if devices has no mesh radio.
 func newMeshRadio(devices []radio.Device, tuning WiFiTuning) (route.MeshRadio, error) {
 	for _, device := range devices {
 		if device.GetRole() == radio.RoleMesh {

@@ -90,9 +90,9 @@ radio: {wifi: {profile: three_radio}}`)
 		return true
 	}
 	sender, receiver, monitor := swarm.drones[0], swarm.drones[1], swarm.drones[2]
-	configureDrones := func(role radio.Role, channel int) {
+	configureDrones := func(role radio.Role, channel, widthMHz int) {
 		for _, current := range swarm.drones {
-			require.NoError(t, current.port.ListDevices()[role].Configure(radio.Settings{Channel: channel, WidthMHz: 20, PowerDBm: 20, CoverageClass: 2, IsMonitoring: current == monitor}))
+			require.NoError(t, current.port.ListDevices()[role].Configure(radio.Settings{Channel: channel, WidthMHz: widthMHz, PowerDBm: 20, CoverageClass: 2, IsMonitoring: current == monitor}))
 		}
 	}
 	sendPacket := func(from *node, destination radio.Address) {
@@ -109,17 +109,17 @@ radio: {wifi: {profile: three_radio}}`)
 		require.Zero(t, received[receiver.id].Overheard)
 		require.Equal(t, address, received[monitor.id].Overheard)
 	}
-	configureDrones(radio.RoleThird, 100)
+	configureDrones(radio.RoleThird, 100, 80)
 	requireExchange(radio.RoleThird, radio.BroadcastThird)
-	configureDrones(radio.RoleAccess, 44)
+	configureDrones(radio.RoleAccess, 44, 20)
 	swarm.Run(300 * time.Millisecond)
 	requireExchange(radio.RoleAccess, radio.BroadcastAccess)
 
 	third := sender.port.ListDevices()[radio.RoleThird]
-	require.False(t, third.TakeRadarNotice())
+	require.NotZero(t, third.Survey().ID)
 	swarm.Apply(scenario.Event{Kind: scenario.EventRadar, Center: scenario.Position{150, 150}, RadiusM: 1000, ForS: 1})
-	swarm.Run(1200 * time.Millisecond)
-	require.True(t, third.TakeRadarNotice())
+	swarm.Run(200 * time.Millisecond)
+	require.Zero(t, third.Survey().ID, "the node turns the radio off at the notice")
 	require.Equal(t, radio.ChannelBarred, third.ListChannels()[0].State)
 	sendPacket(receiver, radio.BroadcastThird)
 	require.Empty(t, received)

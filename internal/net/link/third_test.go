@@ -1,0 +1,119 @@
+package link
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/net/radio"
+)
+
+// rolePort delivers at once on a drone's mesh and third radios, and counts the bulk packets of each.
+type rolePort struct {
+	node *testNode
+	*roleAir
+}
+
+type roleAir struct {
+	isThirdSilent bool
+	signalDBm     float64
+	bulkCounts    [radio.RoleCount]int
+}
+
+func (p rolePort) Send(destination radio.Address, data []byte, marking radio.Marking) {
+	role := radio.RoleMesh
+	if destination == radio.BroadcastThird || radio.Role(destination>>bandShift) == radio.RoleThird {
+		role = radio.RoleThird
+	}
+	if marking.Kind == radio.KindBulk {
+		p.bulkCounts[role]++
+	}
+	for _, receiver := range p.node.fixture.nodes {
+		if receiver != p.node && destination != radio.BroadcastAccess && (role != radio.RoleThird || !p.isThirdSilent) {
+			source := radio.Address(role)<<bandShift | radio.Address(p.node.self)
+			receiver.injectPackets(radio.Packet{Source: source, Role: role, HasSignal: true, SignalDBm: p.signalDBm, Data: bytes.Clone(data)})
+		}
+	}
+}
+
+func (rolePort) Poll(func(radio.Packet)) {}
+
+func newThirdRadioFixture(t *testing.T) (*fixture, *roleAir) {
+	f, air := newFixture(t, fixtureOptions{droneCount: 2, hasSurvey: true, hasNoHints: true}), &roleAir{signalDBm: -60}
+	for _, n := range f.nodes {
+		n.port, n.widthsMHz = rolePort{n, air}, [...]int{20, 80, 80}
+	}
+	f.runUntil(5*time.Second, f.isConnected)
+	f.run(time.Second)
+	return f, air
+}
+
+func TestBulkTakesTheThirdRadioAndFallsBackWhileThatFails(t *testing.T) {
+	f, air := newThirdRadioFixture(t)
+	upload := func() time.Duration {
+		air.bulkCounts = [radio.RoleCount]int{}
+		return f.measureUpload(d(0), d(1), 60_000)
+	}
+	upload() // it discovers the neighbor's third radio
+	f.run(100 * millisecond)
+	upload()
+	assert.Zero(t, air.bulkCounts[radio.RoleMesh])
+
+	f.run(100 * millisecond)
+	air.isThirdSilent = true
+	assert.Less(t, upload(), 250*millisecond)
+	f.run(100 * millisecond)
+	assert.Less(t, upload(), 20*millisecond)
+	assert.Zero(t, air.bulkCounts[radio.RoleThird])
+
+	air.isThirdSilent = false
+	f.run(thirdCallInterval)
+	upload()
+	f.run(100 * millisecond)
+	upload()
+	assert.Zero(t, air.bulkCounts[radio.RoleMesh])
+	assert.Equal(t, 6*60_000, f.getNode(d(1)).bulkBytes[d(0)])
+	assert.Zero(t, f.counters["link_stalls"]+f.counters["link_breaks"])
+}
+
+func TestRateOfAnUnusedSharedLinkFollowsItsSignal(t *testing.T) {
+	f, air := newThirdRadioFixture(t)
+	for signalDBm, mbit := range map[float64]float64{-50: 260, -73: 143, -83: 26} {
+		air.signalDBm = signalDBm
+		f.run(20 * time.Second)
+		assert.InEpsilon(t, mbit*frameEfficiency*payloadShare*1e6/8, f.getNode(d(0)).GetNeighbor(d(1)).GetBytesPerSecond(), 0.05)
+	}
+}
+
+func TestBlockedLinkOffersItsDatagramsAndResumesWithoutABreak(t *testing.T) {
+	for class, maxDetectionTime := range map[mesh.Class]time.Duration{mesh.ClassUrgent: 120 * millisecond, mesh.ClassMessage: 800 * millisecond} {
+		f, _ := newContendedFixture(t, 0.9)
+		sender, receiver := f.getNode(d(0)), f.getNode(d(1))
+		f.measureDatagram(d(0), d(1), mesh.ClassUrgent)
+		f.run(100 * millisecond)
+		receiver.received, sender.events = nil, nil
+		sender.canReroute = func(data []byte) bool { return string(data) == "rerouted" }
+		f.filter = func(destination mesh.NodeID, packet radio.Packet) bool {
+			return destination.IsHandheld() || mesh.NodeID(packet.Source).IsHandheld()
+		}
+		sender.sendTo(d(1), class, []byte("rerouted"))
+		sender.sendTo(d(1), class, []byte("kept"))
+		f.runUntil(maxDetectionTime, func() bool { return len(sender.undelivered) > 0 })
+		assert.True(t, sender.GetNeighbor(d(1)).Describe(f.now).IsSuspect)
+
+		f.observeSend = func(source mesh.NodeID, destination radio.Address, _ []byte, _ radio.Marking) {
+			assert.False(t, source == d(0) && destination == radio.Address(d(1)), "a stalled link gets no unicast")
+		}
+		sender.sendTo(d(1), class, []byte("queued"))
+		f.run(300 * millisecond)
+		f.filter, f.observeSend = nil, nil
+		f.runUntil(stalledProbeInterval+60*millisecond, func() bool { return len(receiver.received) == 2 })
+		f.run(time.Second)
+		assert.Len(t, receiver.received, 2)
+		assert.Len(t, sender.undelivered, 1)
+		assert.Empty(t, sender.events)
+	}
+}
