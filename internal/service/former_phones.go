@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
-	"github.com/vuhara/swarmnet/internal/identity"
 	"github.com/vuhara/swarmnet/internal/mission/event"
 	"github.com/vuhara/swarmnet/internal/mission/roster"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
@@ -32,7 +31,7 @@ func (r *PhoneRegistry) replicatePairings() {
 
 func (r *PhoneRegistry) addPairingEvent(phone *Phone) {
 	if !phone.PairedAt.IsZero() {
-		r.handheld.Log.replica.AddPairing(phone.Callsign, phone.PairedAt)
+		r.handheld.Log.replica.AddPairing(phone.Callsign, phone.PairedAt, phone.PersonID, phone.IsRenumbered)
 	}
 }
 
@@ -46,10 +45,12 @@ func (r *PhoneRegistry) reserveAddressees(delivery message.Delivery) {
 	}
 }
 
-// isNewPerson implements replica.Config.IsNewPerson. It also holds for a callsign that is no longer paired.
-func (r *PhoneRegistry) isNewPerson(callsign string) bool {
-	paired := (*r.phones.Load())[identity.FoldCallsign(callsign)]
-	return callsign != "" && (paired == nil || paired.IsNewPerson)
+// getPersonID implements replica.Config.GetPersonID.
+func (r *PhoneRegistry) getPersonID(callsign string) uint64 {
+	if phone := r.findAddressee(callsign, 0); phone != nil {
+		return phone.PersonID
+	}
+	return 0
 }
 
 // findRecipient returns the phone that may read what delivery addresses to callsign, or nil.
@@ -68,9 +69,11 @@ func (r *PhoneRegistry) reserveCallsign(callsign string, pairedAt time.Time, isO
 		buildRecords: func() ([]*Phone, error) {
 			switch known := r.findAddressee(callsign, 0); {
 			case known == nil || !pairedAt.IsZero() && !known.wasPaired():
-				return []*Phone{{Callsign: callsign, PairedAt: pairedAt}}, nil
+				return []*Phone{{Callsign: callsign, PairedAt: pairedAt, PersonID: event.UnidentifiedPerson}}, nil
 			case known.IsNewPerson && isOtherPerson(known):
-				renamed = &Phone{Callsign: r.numberCallsign(known.Callsign), PairedAt: known.PairedAt, TokenDigest: known.TokenDigest, IsNewPerson: true}
+				renamed = &Phone{
+					Callsign: r.numberCallsign(known.Callsign), PairedAt: known.PairedAt, TokenDigest: known.TokenDigest, IsNewPerson: true, PersonID: known.PersonID, IsRenumbered: true,
+				}
 				return []*Phone{r.newRevokedPhone(known), renamed}, nil
 			}
 			return nil, nil
@@ -83,9 +86,6 @@ func (r *PhoneRegistry) reserveCallsign(callsign string, pairedAt time.Time, isO
 			}
 		},
 	})
-	if paired := (*r.phones.Load())[identity.FoldCallsign(callsign)]; paired != nil && paired.IsNewPerson && isOtherPerson(paired) {
-		r.handheld.Log.replica.DropIntents(paired.Callsign) // the former holder's mayday may arrive before the write ends
-	}
 }
 
 func (r *PhoneRegistry) newRenameNotice(callsign string, renamed *Phone) message.Request {

@@ -41,7 +41,7 @@ type MissionLog struct {
 func (l *MissionLog) startReplica() {
 	l.replica = replica.New(replica.Config{
 		Environment: l.member.Environment, Network: l.member.Network, Store: l.member.Store, Signer: l.member.Signer,
-		GetRoster: l.handheld.GetRoster, After: l.service.config.Loop.After, Acknowledge: l.acknowledgeInbox, IsNewPerson: l.handheld.Phones.isNewPerson,
+		GetRoster: l.handheld.GetRoster, After: l.service.config.Loop.After, Acknowledge: l.acknowledgeInbox, GetPersonID: l.handheld.Phones.getPersonID,
 		Send: func(request message.Request, options replica.Options) {
 			request.Recipients = slices.DeleteFunc(slices.Clone(request.Recipients), func(id mesh.NodeID) bool { return !l.handheld.GetRoster().IsEnrolled(id) })
 			l.handheld.Outbox.appendPosted(postedMessage{request, options, func(SendResult) {}}) // the mayday stays open, and its sender sees that
@@ -111,6 +111,11 @@ func (l *MissionLog) ReadEvents(ctx context.Context, ids []message.ID) ([]*event
 // ListTopic is replica.Replica.ListTopic.
 func (l *MissionLog) ListTopic(ctx context.Context, topic string) ([]message.ID, error) {
 	return readOnLoop(ctx, l.handheld, func() ([]message.ID, error) { return l.replica.ListTopic(topic) })
+}
+
+// IdentifyAuthor is replica.Replica.IdentifyAuthor.
+func (l *MissionLog) IdentifyAuthor(ctx context.Context, phone string) (event.Event, error) {
+	return readOnLoop(ctx, l.handheld, func() (event.Event, error) { return l.replica.IdentifyAuthor(phone) })
 }
 
 // ImportEvents is replica.Replica.Import.

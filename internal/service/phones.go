@@ -11,6 +11,7 @@ import (
 	"iter"
 	"maps"
 	"math"
+	mathrand "math/rand/v2"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -20,6 +21,7 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/identity"
+	"github.com/vuhara/swarmnet/internal/mission/event"
 	"github.com/vuhara/swarmnet/internal/mission/roster"
 	"github.com/vuhara/swarmnet/internal/protocol/presence"
 	"github.com/vuhara/swarmnet/internal/store"
@@ -42,6 +44,10 @@ type Phone struct {
 	LastCursor uint64 `json:"last_cursor,omitempty"`
 	// IsNewPerson is set while the phone is paired, unless the owner has declared it to be an earlier holder of its callsign.
 	IsNewPerson bool `json:"is_new_person,omitempty"`
+	// PersonID is the event.Event.PersonID of the pairing. It outlasts a revocation, because requests may still be queued.
+	PersonID uint64 `json:"person_id,omitempty"`
+	// IsRenumbered is set if the person has had another holder's callsign before this one.
+	IsRenumbered bool `json:"is_renumbered,omitempty"`
 
 	contactedAt atomic.Pointer[time.Time] // of the latest request in this run
 	// session ends when the token is revoked or replaced.
@@ -121,6 +127,9 @@ func (r *PhoneRegistry) PairPhone(ctx context.Context, callsign string, isSamePe
 	token := rand.Text()
 	digest := sha256.Sum256([]byte(token))
 	phone := &Phone{Callsign: roster.CanonicalizeName(callsign), PairedAt: time.Now().UTC(), TokenDigest: digest[:], IsNewPerson: !isSamePerson}
+	if phone.PersonID = event.UnidentifiedPerson; phone.IsNewPerson {
+		phone.PersonID = mathrand.Uint64() | 1
+	}
 	err := r.changePhone(ctx, func() (*Phone, error) {
 		switch previous := r.findAddressee(callsign, 0); {
 		case previous != nil && isSamePerson:
@@ -186,7 +195,7 @@ func (r *PhoneRegistry) RevokePhone(ctx context.Context, callsign string) error 
 
 func (r *PhoneRegistry) newRevokedPhone(paired *Phone) *Phone {
 	_, lastCursor := r.member.Messages.GetInboxRange()
-	return &Phone{Callsign: paired.Callsign, PairedAt: paired.PairedAt, LastCursor: lastCursor}
+	return &Phone{Callsign: paired.Callsign, PairedAt: paired.PairedAt, LastCursor: lastCursor, PersonID: paired.PersonID, IsRenumbered: paired.IsRenumbered}
 }
 
 func (r *PhoneRegistry) isPaired(callsign string) bool {
@@ -277,7 +286,7 @@ func (r *PhoneRegistry) recoverPhones() {
 		if err := cmp.Or(err, json.Unmarshal(record.Value, phone)); err != nil {
 			// Its messages stay private until the callsign is paired again.
 			r.service.config.Logger.Warn("the record of a phone is lost; pair it again", "callsign", name, "error", err)
-			phone = &Phone{Callsign: name, LastCursor: math.MaxUint64}
+			phone = &Phone{Callsign: name, LastCursor: math.MaxUint64, PersonID: event.UnidentifiedPerson}
 		}
 		r.setPhone(name, phone)
 	}

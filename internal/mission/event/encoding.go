@@ -68,7 +68,7 @@ func Sign(e Event, body []byte, signer Signer) *Record {
 		e.BodyHash = HashBody(body)
 	}
 	buffer := AppendID(wire.Buffer(signatureContext).Byte(formatVersion), e.ID).Text(string(e.Kind)).Byte(byte(e.Traits)).Text(e.Phone).Text(e.Team).
-		Int(e.SentAt.UnixMilli()).Uint(e.Clock)
+		Int(e.SentAt.UnixMilli()).Uint(e.PersonID).Uint(e.Clock)
 	buffer = appendIDs(appendIDs(appendIDs(AppendScopes(buffer, e.Scopes).Text(e.Key), e.Names...), e.Except...), e.PositionID)
 	buffer = appendIDs(buffer.Text(string(e.Status)).Text(string(e.Verdict)).Text(e.Assignee).Text(e.AssigneeAddress), e.ActionID).Size(e.TeamChangeCount).Text(e.NoticeDigest).
 		Text(e.ContentType).Text(e.Channel).Bytes(e.BodyHash).Node(e.Witness)
@@ -81,7 +81,7 @@ func Decode(signed []byte) (*Record, error) {
 	version := reader.Byte()
 	e := Event{
 		ID: ReadID(reader), Kind: Kind(reader.Text()), Traits: Traits(reader.Byte()), Phone: reader.Text(), Team: reader.Text(),
-		SentAt: time.UnixMilli(reader.Int()).UTC(), Clock: reader.Uint(),
+		SentAt: time.UnixMilli(reader.Int()).UTC(), PersonID: reader.Uint(), Clock: reader.Uint(),
 		Scopes: ReadScopes(reader), Key: reader.Text(), Names: readIDs(reader), Except: readIDs(reader), PositionID: readOptionalID(reader),
 		Decision: Decision{
 			Status: client.ResponseStatus(reader.Text()), Verdict: client.Verdict(reader.Text()), Assignee: reader.Text(), AssigneeAddress: reader.Text(),

@@ -49,10 +49,14 @@ const (
 	Register
 	// Bulk marks an event that a repair transfers after all others.
 	Bulk
-	// End marks the deletion of a marker, and the update of an incident that its senders have ended.
+	// End marks the deletion of a marker, the update of an incident that its senders have ended, and the pairing of a
+	// renumbered person, which ends that person's use of the earlier callsign.
 	End
 	// Batch marks an action on the roots of several incidents.
 	Batch
+	// Returning marks an event of a phone that was paired as the same person, once its handheld has found that person's
+	// PersonID. The earlier events of that phone have UnidentifiedPerson.
+	Returning
 )
 
 // Event is the signed header of one fact. It must not be modified once it is signed.
@@ -63,6 +67,9 @@ type Event struct {
 	Phone  string // the author's phone, or empty for the owner of the handheld
 	Team   string // the author's, at the time
 	SentAt time.Time
+	// PersonID tells the holders of Phone apart, because a lost disk can give one callsign to two persons. It is zero
+	// for the owner, for a phone that an earlier release has paired, and in the kinds that do not need it.
+	PersonID uint64
 	// Clock is a Lamport time. That of an action exceeds those of the actions on its roots that its author had.
 	// That of any other event exceeds those of its topic, and is at least SentAt in Unix milliseconds.
 	Clock uint64
@@ -139,6 +146,11 @@ func (e *Event) GetAddress() string {
 	return roster.Contact{ID: e.GetAuthor(), Phone: e.Phone}.Address()
 }
 
+// CoversPerson reports whether the author of e has also sent the events with its address and personID.
+func (e *Event) CoversPerson(personID uint64) bool {
+	return personID == e.PersonID || personID == UnidentifiedPerson && e.Has(Returning)
+}
+
 // HashBody returns the Event.BodyHash of body.
 func HashBody(body []byte) []byte {
 	digest := sha256.Sum256(body)
@@ -195,7 +207,7 @@ func (e *Event) Grants(root message.ID, winner *Record) bool {
 
 // Cancels reports whether the event is a cancellation that ends mayday.
 func (e *Event) Cancels(mayday *Event) bool {
-	return e.Kind == KindCancellation && !slices.Contains(e.Except, mayday.ID) && slices.ContainsFunc(e.Names, func(latest message.ID) bool {
+	return e.Kind == KindCancellation && e.CoversPerson(mayday.PersonID) && !slices.Contains(e.Except, mayday.ID) && slices.ContainsFunc(e.Names, func(latest message.ID) bool {
 		return latest.Sender == mayday.ID.Sender && latest.Sequence >= mayday.ID.Sequence
 	})
 }

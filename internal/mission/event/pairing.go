@@ -16,6 +16,10 @@ import (
 // repair usually brings it before that person's maydays. No message carries it, and the fold ignores it.
 const KindPairing Kind = "pairing"
 
+// UnidentifiedPerson is the Event.PersonID of a phone that was paired as an earlier holder of its callsign, while its
+// handheld knows of no holder or of several. That of a new person is odd.
+const UnidentifiedPerson uint64 = 2
+
 // NewPairing returns the event of a phone of handheld. Its ID follows from the arguments, so each start can add it again.
 func NewPairing(handheld roster.Contact, callsign string, pairedAt time.Time) Event {
 	digest := sha256.Sum256(fmt.Appendf(nil, "%s/%d", identity.FoldCallsign(callsign), pairedAt.UnixMilli()))

@@ -212,7 +212,7 @@ func isPhoto(root *event.Record) bool {
 func (f *folder) foldMessage(root *event.Record) *Incident {
 	record := f.newIncident(KindMessage, root)
 	record.Text, record.Channel, record.MessageIDs = string(root.GetShownBody()), root.Channel, []string{record.ID}
-	record.LocatedClock = root.Clock
+	record.LocatedClock, record.PersonID = root.Clock, root.PersonID
 	if isPhoto(root) {
 		record.Text, record.HasThumbnail = UrgentPhotoText, true
 	}

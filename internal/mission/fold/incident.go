@@ -105,6 +105,8 @@ type Incident struct {
 type Detail struct {
 	// RootIDs lists the incident's roots that MessageIDs omits.
 	RootIDs []string `json:"root_ids,omitempty"`
+	// PersonID is the event.Event.PersonID of the sender of a mayday or an urgent message.
+	PersonID uint64 `json:"person_id,omitempty"`
 	// MaydayReaders holds, by message ID, the readers of the maydays that have fewer than the incident.
 	MaydayReaders map[string][]string `json:"mayday_readers,omitempty"`
 	// PositionID is the position event that gives Position or SenderPosition.

@@ -64,18 +64,38 @@ func SortMaydays(records []*Incident) {
 	}
 }
 
-// foldMaydays takes the maydays and cancellations of one person. Maydays share an incident if they have the same
+// findReturningPersonID returns the person who has sent the maydays of event.UnidentifiedPerson at address. It returns
+// that constant unless the events with the trait event.Returning agree on one.
+func (f *folder) findReturningPersonID(address string) uint64 {
+	personID := event.UnidentifiedPerson
+	for _, record := range slices.Concat(f.byTopic[event.GetMaydayTopic(address)], f.byTopic[event.GetPositionTopic(address)]) {
+		if record.Has(event.Returning) {
+			if personID != event.UnidentifiedPerson && personID != record.PersonID {
+				return event.UnidentifiedPerson
+			}
+			personID = record.PersonID
+		}
+	}
+	return personID
+}
+
+// foldMaydays takes the maydays and cancellations of one callsign. Maydays share an incident if they have the same person, the same
 // audience, the same cancellation or none, and neither a closure nor the boundary of two assignments lies between them.
 func (f *folder) foldMaydays(topic []*event.Record) (incidents []*Incident) {
 	type groupKey struct {
+		personID     uint64
 		audience     string
 		cancellation *event.Record
 	}
 	var groups ordered.Map[groupKey, []*event.Record]
+	returningID := f.findReturningPersonID(topic[0].GetAddress())
 	cancellations := slices.DeleteFunc(slices.Clone(topic), func(record *event.Record) bool { return record.Kind != event.KindCancellation })
 	for _, mayday := range topic {
 		if mayday.Kind == event.KindMayday {
-			key := groupKey{audience: getAudienceKey(mayday)}
+			key := groupKey{personID: mayday.PersonID, audience: getAudienceKey(mayday)}
+			if key.personID == event.UnidentifiedPerson {
+				key.personID = returningID
+			}
 			if index := slices.IndexFunc(cancellations, func(candidate *event.Record) bool { return candidate.Cancels(&mayday.Event) }); index >= 0 {
 				key.cancellation = cancellations[index]
 			}
@@ -87,7 +107,7 @@ func (f *folder) foldMaydays(topic []*event.Record) (incidents []*Incident) {
 		maydays = f.moveClosedFirst(maydays)
 		for index := range maydays {
 			if index == len(maydays)-1 || f.endsIncident(maydays[index], maydays[index+1:]) || f.separatesAssignments(maydays[start:index+1], maydays[index+1:]) {
-				incidents, start = append(incidents, f.foldEmergency(maydays[start:index+1], key.cancellation)), index+1
+				incidents, start = append(incidents, f.foldEmergency(maydays[start:index+1], key.cancellation, key.personID)), index+1
 			}
 		}
 	}
@@ -177,8 +197,9 @@ func newMaydayMessage(root *event.Record) MaydayMessage {
 }
 
 // foldEmergency returns the one incident of maydays. cancellation is nil unless it has ended.
-func (f *folder) foldEmergency(maydays []*event.Record, cancellation *event.Record) *Incident {
+func (f *folder) foldEmergency(maydays []*event.Record, cancellation *event.Record, personID uint64) *Incident {
 	record, locating := f.newIncident(KindMayday, maydays...), maydays[0]
+	record.PersonID = personID
 	for _, root := range maydays {
 		mayday := newMaydayMessage(root)
 		if record.locateMayday(mayday) {

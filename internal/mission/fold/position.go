@@ -73,7 +73,8 @@ func getValidPosition(position *client.Position) *client.Position {
 func (f *folder) findLatestPosition(record *Incident) *event.Record {
 	ids := event.ParseIDs(slices.Concat(record.MessageIDs, record.RootIDs)...)
 	for _, position := range slices.Backward(f.byTopic[event.GetPositionTopic(record.Address)]) {
-		if record.Kind != KindMayday || len(position.Names) == 0 || slices.ContainsFunc(position.Names, func(id message.ID) bool { return slices.Contains(ids, id) }) {
+		isOfSender := position.CoversPerson(record.PersonID) && (record.Kind != KindMayday || len(position.Names) == 0)
+		if isOfSender || slices.ContainsFunc(position.Names, func(id message.ID) bool { return slices.Contains(ids, id) }) {
 			return position
 		}
 	}

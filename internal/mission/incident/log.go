@@ -57,6 +57,7 @@ type Handheld interface {
 	CopyToLaterMembers(ctx context.Context, id message.ID) error
 	ListAddressees(delivery message.Delivery) []string
 	GetRevokedPairingID(callsign string) string
+	IdentifyAuthor(ctx context.Context, phone string) (event.Event, error)
 	ListPositions(ctx context.Context) ([]service.PositionReport, error)
 	ListOwnPositions(ctx context.Context) ([]service.PositionReport, error)
 

@@ -155,11 +155,24 @@ func (l *Log) trackPositions(ctx context.Context) (err error) {
 		if index := slices.IndexFunc(reports, func(other service.PositionReport) bool { return other.Address() == address }); index >= 0 {
 			report = reports[index]
 		}
-		if time.Since(l.tracker.sentAt[address]) >= minPositionInterval && listErr == nil {
-			err = errors.Join(err, l.sendPosition(ctx, report, own[address]))
+		if time.Since(l.tracker.sentAt[address]) < minPositionInterval || listErr != nil {
+			continue
+		}
+		records, selectErr := l.selectPersonsIncidents(ctx, report.Phone, own[address])
+		if err = errors.Join(err, selectErr); len(records) > 0 {
+			err = errors.Join(err, l.sendPosition(ctx, report, records))
 		}
 	}
 	return errors.Join(err, listErr)
+}
+
+// selectPersonsIncidents removes from records, which have the address of phone, those of other holders of that callsign.
+func (l *Log) selectPersonsIncidents(ctx context.Context, phone string, records []*fold.Incident) ([]*fold.Incident, error) {
+	person, err := l.handheld.IdentifyAuthor(ctx, phone)
+	if err != nil {
+		return nil, fmt.Errorf("identify the person of phone %q: %w", phone, err)
+	}
+	return slices.DeleteFunc(records, func(record *fold.Incident) bool { return !person.CoversPerson(record.PersonID) }), nil
 }
 
 // selectPosition returns where the sender of records is, and the age of that position. It returns nil if nothing is known

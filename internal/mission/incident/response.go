@@ -303,10 +303,14 @@ func (l *Log) CloseBatch(ctx context.Context, closure BatchClosure) (closedCount
 // CancelPhoneMayday cancels the open mayday of a phone of this handheld, which need not be paired any more.
 func (l *Log) CancelPhoneMayday(ctx context.Context, callsign string) error {
 	phone := l.handheld.GetRoster().GetPhone(l.handheld.GetContact().ID, callsign)
-	if len(l.listOpenMaydays(phone.Address())) == 0 {
+	records, err := l.readEntries(ctx, l.listOpenMaydays(phone.Address()))
+	if err == nil {
+		records, err = l.selectPersonsIncidents(ctx, callsign, records)
+	}
+	if err == nil && len(records) == 0 { // after a read error, the cancellation still ends what the replica can name
 		return fmt.Errorf("open mayday of phone %q %w", callsign, service.ErrNotFound)
 	}
-	_, err := l.handheld.SendEvent(ctx, message.Request{IncludesSender: true, Content: message.Content{
+	_, err = l.handheld.SendEvent(ctx, message.Request{IncludesSender: true, Content: message.Content{
 		Channel: message.AllHands, ContentType: client.ContentTypeMayday, Body: []byte(`{"cancel":true}`), Urgent: true, SenderPhone: callsign,
 	}}, replica.Options{})
 	return err

@@ -30,6 +30,8 @@ type Options struct {
 	KnownMaydayIDs []string
 	// Names, unless it is nil, is the event.Event.Names of a position or of a cancellation.
 	Names []message.ID
+	// PairedID, unless it is nil, replaces the result of Config.GetPersonID. The callsign may have another holder by now.
+	PairedID *uint64
 	// MinClock puts a position after the messages that it locates, and an update after the actions that its author knows.
 	MinClock uint64
 	// The remaining fields belong to a response. Its message carries the events of AttachedIDs and their ends, as far as they fit.
@@ -72,6 +74,10 @@ func (r *Replica) Prepare(request message.Request, options Options) (message.Req
 	e.Scopes = event.ListRequestScopes(contacts, r.self, request, &e)
 	if options.IsBatch {
 		e.Traits |= event.Batch
+	}
+	options.PairedID = cmp.Or(options.PairedID, new(r.config.GetPersonID(e.Phone)))
+	if slices.Contains([]event.Kind{event.KindMayday, event.KindCancellation, event.KindMessage, event.KindPosition}, e.Kind) {
+		r.setPerson(t, &e, *options.PairedID)
 	}
 	if !e.IsDecision() {
 		e.Clock = r.getNextClock(t, &e)
@@ -141,10 +147,17 @@ func (r *Replica) listOwnMaydayEvents(t *transaction, phone string) []*event.Rec
 	return records
 }
 
+// listPersonsMaydayEvents is listOwnMaydayEvents without the maydays and positions of other holders of the callsign of e.
+func (r *Replica) listPersonsMaydayEvents(t *transaction, e *event.Event) []*event.Record {
+	return slices.DeleteFunc(r.listOwnMaydayEvents(t, e.Phone), func(record *event.Record) bool {
+		return !record.Has(event.Status) && !e.CoversPerson(record.PersonID)
+	})
+}
+
 // prepareMayday makes a mayday or a cancellation name the latest mayday of each run that no cancellation has ended.
 // A cancellation then names the ended ones too, because a recipient may never get the earlier cancellation.
 func (r *Replica) prepareMayday(t *transaction, e *event.Event, request *message.Request, options Options) {
-	records := r.listOwnMaydayEvents(t, e.Phone)
+	records := r.listPersonsMaydayEvents(t, e)
 	slices.SortFunc(records, func(a, b *event.Record) int { return event.Compare(&b.Event, &a.Event) })
 	knownIDs := event.ParseIDs(options.KnownMaydayIDs...)
 	if e.Kind == event.KindCancellation && options.KnownMaydayIDs == nil { // the links also list an event that is damaged
@@ -178,8 +191,7 @@ func (r *Replica) prepareMayday(t *transaction, e *event.Event, request *message
 		}
 	}
 	if e.Kind == event.KindCancellation && options.KnownMaydayIDs != nil {
-		openIDs, err := r.ListOpenMaydayIDs(e.Phone)
-		e.Except, t.err = slices.DeleteFunc(openIDs, func(id message.ID) bool { return slices.Contains(options.KnownMaydayIDs, id.String()) }), cmp.Or(t.err, err)
+		e.Except = slices.DeleteFunc(r.listOpenMaydayIDs(records), func(id message.ID) bool { return slices.Contains(options.KnownMaydayIDs, id.String()) })
 		if len(e.Except) > 0 {
 			addField(request, "except", event.FormatIDs(e.Except))
 		}

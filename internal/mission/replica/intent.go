@@ -3,7 +3,6 @@ package replica
 import (
 	"bytes"
 	"encoding/json"
-	"maps"
 	"slices"
 	"time"
 
@@ -27,7 +26,8 @@ const (
 
 // intent describes a person's latest mayday, or latest cancellation of all maydays.
 type intent struct {
-	ID message.ID
+	ID       message.ID
+	PairedID uint64 // see Options
 	// Clock is that of the event or, for a mayday, of the latest position of its person.
 	Clock     uint64
 	SentAt    time.Time
@@ -43,8 +43,6 @@ type intent struct {
 	// isRecovered marks an intent of an earlier run. An image of the disk may have been put back since, so an
 	// event that this disk lacks may also be later than the intent.
 	isRecovered bool
-	// deferredIDs holds the maydays for which a new person's cancellation waits, because they may be a former holder's.
-	deferredIDs []message.ID
 }
 
 // intentTable holds the intents by their keys.
@@ -77,7 +75,7 @@ func (r *Replica) recoverIntents() {
 // recordIntent takes each own event, and returns the operations that share its write.
 func (r *Replica) recordIntent(record *event.Record, request message.Request, options Options) (operations []store.Operation) {
 	maydayKey := getIntentKey(event.KindMayday, record.Phone)
-	added := &intent{ID: record.ID, Clock: record.Clock, SentAt: fold.GetValidTime(record.SentAt), RestoreID: r.config.Store.GetRestoreID()}
+	added := &intent{ID: record.ID, PairedID: *options.PairedID, Clock: record.Clock, SentAt: fold.GetValidTime(record.SentAt), RestoreID: r.config.Store.GetRestoreID()}
 	switch latest := r.intents.byKey[maydayKey]; {
 	case record.Kind == event.KindMayday:
 		var mayday client.Mayday
@@ -101,20 +99,8 @@ func (r *Replica) recordIntent(record *event.Record, request message.Request, op
 	return append(operations, store.Operation{Key: key, Value: encodeJSON(added), IsUrgent: request.Urgent})
 }
 
-// markCaughtUp follows each complete comparison with a command post. Its steps follow the events of that comparison, so
-// DropIntents has been called if one of them is another holder's pairing.
+// markCaughtUp follows each complete comparison with a command post.
 func (r *Replica) markCaughtUp() {
-	for _, key := range slices.Sorted(maps.Keys(r.intents.byKey)) {
-		sent := r.intents.byKey[key]
-		for _, id := range sent.deferredIDs {
-			r.enqueue(input{done: func() {
-				if r.intents.byKey[key] != nil {
-					r.sendCompletion(sent, id)
-				}
-			}})
-		}
-		sent.deferredIDs = nil
-	}
 	if r.intents.isCaughtUp {
 		return
 	}
@@ -124,11 +110,11 @@ func (r *Replica) markCaughtUp() {
 	}})
 }
 
-// DropIntents keeps the events that were sent under phone from being completed for those of another person with that callsign.
-func (r *Replica) DropIntents(phone string) {
-	for _, kind := range []event.Kind{event.KindMayday, event.KindCancellation} {
-		r.dropIntent(getIntentKey(kind, phone))
-	}
+// isOfSamePerson reports whether the person of sent is the author of other, which has the same callsign.
+func (r *Replica) isOfSamePerson(t *transaction, sent *intent, other *event.Record) bool {
+	person := event.Event{Phone: other.Phone}
+	r.setPerson(t, &person, sent.PairedID)
+	return person.CoversPerson(other.PersonID)
 }
 
 func (r *Replica) dropIntent(key string) {
@@ -142,27 +128,19 @@ func (r *Replica) dropIntent(key string) {
 // cancellation of this run, whatever the clocks say. One that was meant for all earlier maydays is sent again for that mayday alone.
 //
 // A recovered cancellation also needs the higher Lamport clock. A mayday that knew it, or that is later by the time of day, stays open.
-func (r *Replica) completeCancellation(step *input) {
+func (r *Replica) completeCancellation(step *input, t *transaction) {
 	mayday := step.record
 	if step.peer == 0 && mayday.Witness == 0 || mayday.Kind != event.KindMayday || mayday.GetAuthor() != r.self || r.intents.maydayIDs[mayday.ID] {
 		return
 	}
 	sent := r.intents.byKey[getIntentKey(event.KindCancellation, mayday.Phone)]
-	if sent == nil || sent.isRecovered && mayday.Clock >= sent.Clock {
+	if sent == nil || sent.isRecovered && mayday.Clock >= sent.Clock || !r.isOfSamePerson(t, sent, mayday) {
 		return
 	}
-	if r.config.IsNewPerson != nil && r.config.IsNewPerson(mayday.Phone) {
-		sent.deferredIDs = append(sent.deferredIDs, mayday.ID)
-	} else {
-		r.sendCompletion(sent, mayday.ID)
-	}
-}
-
-func (r *Replica) sendCompletion(sent *intent, maydayID message.ID) {
-	if cancellation, _, _ := event.Describe(sent.Content); !slices.Contains(cancellation.Except, maydayID) {
+	if cancellation, _, _ := event.Describe(sent.Content); !slices.Contains(cancellation.Except, mayday.ID) {
 		request := message.Request{Content: sent.Content, Recipients: sent.Recipients, Groups: sent.Groups, Address: sent.Address, IncludesSender: sent.IncludesSender}
 		request.Body = setFields(request.Body, []string{"except"}, nil)
-		r.config.Send(request, Options{KnownMaydayIDs: []string{maydayID.String()}, Names: []message.ID{maydayID}})
+		r.config.Send(request, Options{KnownMaydayIDs: []string{mayday.ID.String()}, Names: []message.ID{mayday.ID}, PairedID: &sent.PairedID})
 	}
 }
 
@@ -175,13 +153,13 @@ func (r *Replica) repeatMaydayPosition(step *input, t *transaction) {
 	}
 	key := getIntentKey(event.KindMayday, other.Phone)
 	switch latest := r.intents.byKey[key]; {
-	case latest == nil || latest.Position == nil || other.Clock <= latest.Clock:
+	case latest == nil || latest.Position == nil || other.Clock <= latest.Clock || !r.isOfSamePerson(t, latest, other):
 	case slices.ContainsFunc(other.Names, func(id message.ID) bool { return id.Sender == latest.ID.Sender && id.Sequence >= latest.ID.Sequence }):
 		r.dropIntent(key) // other follows the mayday
 	default:
 		latest.Clock = r.getNextClock(t, &other.Event)
 		body := encodeJSON(event.Position{Position: latest.Position, FixedAt: latest.SentAt})
 		content := message.Content{ContentType: event.ContentTypePosition, Urgent: true, SenderPhone: other.Phone, Body: body}
-		r.config.Send(message.Request{Content: content, Recipients: r.config.GetRoster().GetAudience(r.self)}, Options{Names: []message.ID{latest.ID}})
+		r.config.Send(message.Request{Content: content, Recipients: r.config.GetRoster().GetAudience(r.self)}, Options{Names: []message.ID{latest.ID}, PairedID: &latest.PairedID})
 	}
 }

@@ -1,32 +1,72 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
+	"github.com/vuhara/swarmnet/internal/identity"
 	"github.com/vuhara/swarmnet/internal/mission/event"
 )
 
 // AddPairing stores the event.KindPairing of a phone of this handheld, unless the replica has it.
-func (r *Replica) AddPairing(callsign string, pairedAt time.Time) {
+func (r *Replica) AddPairing(callsign string, pairedAt time.Time, personID uint64, isRenumbered bool) {
 	pairing := event.NewPairing(r.config.GetRoster().GetContact(r.self), callsign, pairedAt)
+	if pairing.PersonID = personID; isRenumbered {
+		pairing.Traits |= event.End
+	}
 	r.Import([]*event.Record{{Event: pairing, ReceivedAt: r.getWallTime()}}, nil)
 }
 
 // ObservePairings calls observer with each stored or later pairing of this handheld, including those of a lost disk.
 func (r *Replica) ObservePairings(observer func(*event.Record)) {
 	r.onPairing = observer
-	template := event.Event{Kind: event.KindPairing, Key: r.self.String()}
 	var pairings []*storedEvent
 	r.enqueue(input{
-		apply: func(t *transaction) { pairings = t.listLinked(template.GetTopic()) },
+		apply: func(t *transaction) { pairings = r.listPairings(t) },
 		done: func() {
 			for _, stored := range pairings {
-				if stored.GetAuthor() == r.self {
-					observer(stored.Record)
-				}
+				observer(stored.Record)
 			}
 		},
 	})
+}
+
+func (r *Replica) listPairings(t *transaction) []*storedEvent {
+	template := event.Event{Kind: event.KindPairing, Key: r.self.String()}
+	return slices.DeleteFunc(t.listLinked(template.GetTopic()), func(stored *storedEvent) bool { return stored.GetAuthor() != r.self })
+}
+
+// IdentifyAuthor returns the Phone, PersonID and Traits that an event of phone would get now.
+func (r *Replica) IdentifyAuthor(phone string) (event.Event, error) {
+	t, e := r.beginTransaction(), event.Event{Phone: phone}
+	r.setPerson(t, &e, r.config.GetPersonID(phone))
+	return e, t.err
+}
+
+// setPerson completes an own event whose phone has pairedID. A returning person continues the only holder of the
+// callsign that has not been renumbered. Among several holders that person stays unidentified, and continues none.
+func (r *Replica) setPerson(t *transaction, e *event.Event, pairedID uint64) {
+	if e.PersonID = pairedID; pairedID != event.UnidentifiedPerson {
+		return
+	}
+	var holderIDs []uint64
+	excludedIDs := []uint64{event.UnidentifiedPerson}
+	for _, record := range r.listOwnMaydayEvents(t, e.Phone) {
+		if record.Kind == event.KindMayday {
+			holderIDs = append(holderIDs, record.PersonID)
+		}
+	}
+	for _, pairing := range r.listPairings(t) {
+		if identity.FoldCallsign(pairing.Phone) == identity.FoldCallsign(e.Phone) {
+			holderIDs = append(holderIDs, pairing.PersonID)
+		} else if pairing.Has(event.End) {
+			excludedIDs = append(excludedIDs, pairing.PersonID)
+		}
+	}
+	holderIDs = slices.Compact(slices.DeleteFunc(holderIDs, func(id uint64) bool { return slices.Contains(excludedIDs, id) }))
+	if len(holderIDs) == 1 {
+		e.PersonID, e.Traits = holderIDs[0], e.Traits|event.Returning
+	}
 }
 
 // handlePairing takes each new event. The command posts get a new pairing after its write, instead of in the next round.

@@ -49,8 +49,8 @@ type Config struct {
 	Acknowledge func(cursor uint64) bool
 	// Send passes request through Prepare, and sends it.
 	Send func(request message.Request, options Options)
-	// IsNewPerson, unless it is nil, reports whether phone was paired as a person who has had no earlier phone.
-	IsNewPerson func(phone string) bool
+	// GetPersonID returns the event.Event.PersonID with which phone was last paired.
+	GetPersonID func(phone string) uint64
 }
 
 // Change says that an event or its body is new.
@@ -337,7 +337,7 @@ func (r *Replica) commit(t *transaction) {
 		r.config.Environment.Counters["mission_events"]++
 		r.scheduleFollowUp(step, t)
 		r.handlePairing(step)
-		r.completeCancellation(step)
+		r.completeCancellation(step, t)
 		r.repeatMaydayPosition(step, t)
 	}
 	for _, id := range t.ownIDs {
@@ -443,13 +443,18 @@ func (r *Replica) ListTopic(topic string) ([]message.ID, error) {
 
 // ListOpenMaydayIDs returns the open maydays of a person of this handheld, including those that wait for its disk.
 // It reads the store; see store.Store.Prefetch.
-func (r *Replica) ListOpenMaydayIDs(phone string) (ids []message.ID, _ error) {
-	t := r.beginTransaction()
-	for _, record := range fold.Fold(r.GetViewpoint(), r.listOwnMaydayEvents(t, phone)) {
+func (r *Replica) ListOpenMaydayIDs(phone string) ([]message.ID, error) {
+	t, person := r.beginTransaction(), event.Event{Phone: phone}
+	r.setPerson(t, &person, r.config.GetPersonID(phone))
+	return r.listOpenMaydayIDs(r.listPersonsMaydayEvents(t, &person)), t.err
+}
+
+func (r *Replica) listOpenMaydayIDs(records []*event.Record) (ids []message.ID) {
+	for _, record := range fold.Fold(r.GetViewpoint(), records) {
 		if record.Kind == fold.KindMayday && record.IsOpen() {
 			ids = append(ids, event.ParseIDs(slices.Concat(record.MessageIDs, record.RootIDs)...)...)
 		}
 	}
 	slices.SortFunc(ids, func(a, b message.ID) int { return cmp.Or(cmp.Compare(a.Sequence, b.Sequence), event.CompareIDs(a, b)) })
-	return ids, t.err
+	return ids
 }

@@ -186,7 +186,7 @@ func (t *transaction) addLink(name string, e *event.Event) bool {
 	added := link{id: e.ID, clock: e.Clock}
 	if e.Has(event.Register) {
 		digest := fnv.New64a()
-		digest.Write(event.AppendScopes(wire.Buffer{byte(e.Traits)}, e.Scopes))
+		digest.Write(event.AppendScopes(wire.Buffer{byte(e.Traits)}.Uint(e.PersonID), e.Scopes))
 		for _, id := range e.Names {
 			digest.Write(event.AppendID(nil, id))
 		}
@@ -427,6 +427,9 @@ func (t *transaction) listRelated(ids []message.ID) (related []*event.Record) {
 			}
 		case stored.Kind == event.KindPosition:
 			follow(getPositionLink(id))
+			if stored.Has(event.Returning) { // it can join two incidents, also ended ones
+				follow(event.GetMaydayTopic(stored.GetAddress()))
+			}
 		case stored.Kind == event.KindMayday || stored.Kind == event.KindMessage:
 			follow(event.GetPositionTopic(stored.GetAddress()))
 			fallthrough

@@ -45,6 +45,7 @@ var (
 type root struct {
 	id        message.ID
 	phone     string
+	holder    int      // of phone: the number of earlier persons with that callsign on its handheld
 	addresses []string // "all", "command-post", "team:" and a name, or a person's address
 	secret    string   // occurs in its body, and in no other event
 	isCancel  bool
@@ -61,6 +62,8 @@ type history struct {
 	jobIDs  map[mesh.NodeID][]string
 	backups map[*commandPost]func()
 	nextID  int
+	// holders holds the root.holder of the present person of each handheld's phone.
+	holders map[mesh.NodeID]int
 	// operationIndexes holds the operation during which each message was sent.
 	operationIndexes map[message.ID]int
 	trace            []string // each line begins with the index of its operation
@@ -74,7 +77,7 @@ type history struct {
 func pickItem[T any](random *rand.Rand, items []T) T { return items[random.IntN(len(items))] }
 
 // TestRandomHistoriesConverge runs three command posts and five rescuers through lost, restored, full and damaged disks,
-// revocations, team moves, outdated rosters, wrong clocks, partitions and lost datagrams.
+// revocations, team moves, outdated rosters, reused callsigns, wrong clocks, partitions and lost datagrams.
 func TestRandomHistoriesConverge(t *testing.T) {
 	for offset := range *historyCount {
 		seed := *firstHistorySeed + offset
@@ -120,7 +123,7 @@ func (h *history) logFailure() {
 
 func newHistory(t *testing.T, seed uint64) *history {
 	h := &history{
-		mission: newMission(t), random: rand.New(rand.NewPCG(seed, 1)), jobIDs: map[mesh.NodeID][]string{}, backups: map[*commandPost]func(){}, nextID: 8,
+		mission: newMission(t), random: rand.New(rand.NewPCG(seed, 1)), jobIDs: map[mesh.NodeID][]string{}, backups: map[*commandPost]func(){}, nextID: 8, holders: map[mesh.NodeID]int{},
 		loss: rand.New(rand.NewPCG(seed, 2)), received: map[mesh.NodeID]map[string]bool{}, operationIndexes: map[message.ID]int{},
 	}
 	h.lossRate = pickItem(h.random, []float64{0, 0.02, 0.2})
@@ -175,12 +178,15 @@ func (h *history) sendRoot(sender *commandPost, phone string, payload any, secre
 		return
 	}
 	sent := &root{phone: phone, addresses: addresses, secret: secret}
+	if phone != "" {
+		sent.holder = h.holders[sender.self]
+	}
 	if mayday, isMayday := payload.(client.Mayday); isMayday {
 		sent.isMayday, sent.isCancel = !mayday.Cancel, mayday.Cancel
 	}
 	if sent.isCancel {
 		for _, record := range listAllIncidents(sender, phone) {
-			if record.Kind == fold.KindMayday && record.Address == contacts.GetPhone(sender.self, phone).Address() {
+			if record.Kind == fold.KindMayday && record.Address == contacts.GetPhone(sender.self, phone).Address() && h.findRoot(record.ID).holder == sent.holder {
 				sent.knownIDs = append(sent.knownIDs, record.MessageIDs...)
 			}
 		}
@@ -192,11 +198,26 @@ func (h *history) sendRoot(sender *commandPost, phone string, payload any, secre
 	h.roots = append(h.roots, sent)
 }
 
+func (h *history) findRoot(id string) *root {
+	return h.roots[slices.IndexFunc(h.roots, func(sent *root) bool { return sent.id.String() == id })]
+}
+
+// pairAfterLostDisk gives the phone's callsign to a new person or, while it has had only one holder, to that one again.
+func (h *history) pairAfterLostDisk(p *commandPost) {
+	personID := event.UnidentifiedPerson
+	if h.holders[p.self] > 0 || h.random.IntN(2) == 0 {
+		personID = h.random.Uint64() | 1
+		h.holders[p.self]++
+	}
+	h.eraseDisk(p)
+	p.applyChange(func() { p.phonePersonID = personID })
+}
+
 func (h *history) runOperation(index int) {
 	rescuer, post, anybody := h.pickNode(false), h.pickNode(true), pickItem(h.random, h.listNodes())
 	phone, secret := pickItem(h.random, []string{"", "", "", "Ana"}), fmt.Sprintf("secret-%d-", index)
 	position := getPositionEast(float64(9*h.random.IntN(12)), pickItem(h.random, []float64{2, 5, 12}))
-	kind := h.random.IntN(108)
+	kind := h.random.IntN(112)
 	h.trace = append(h.trace, fmt.Sprintf("%03d kind=%d rescuer=%s post=%s anybody=%s", index, kind, rescuer.self, post.self, anybody.self))
 	switch {
 	case kind < 12:
@@ -242,6 +263,13 @@ func (h *history) runOperation(index int) {
 		h.clockSteps[rescuer.self] -= 3 * time.Hour
 		h.eraseDisk(rescuer)
 		h.sendRoot(rescuer, "", client.Mayday{Text: secret, Position: getPositionEast(float64(100*index), 0)}, secret, allHands)
+	case kind < 107: // the phone sends before any repair
+		h.pairAfterLostDisk(rescuer)
+		mayday := client.Mayday{Text: secret, Position: getPositionEast(float64(100*index), 0)}
+		if h.random.IntN(3) == 0 {
+			mayday, secret = client.Mayday{Cancel: true}, ""
+		}
+		h.sendRoot(rescuer, "Ana", mayday, secret, allHands)
 	default:
 		sides := make([][]*commandPost, 3)
 		for _, p := range h.listNodes() {
@@ -691,12 +719,14 @@ func hasCommonMessage(a, b *fold.Incident) bool {
 }
 
 // checkMaydays requires that a mayday has ended only by a cancellation that was really sent later, or by a closure of it or of a later mayday.
+// Both must concern the same person, as must all maydays of an incident.
 func (o *oracle) checkMaydays() {
 	for _, p := range o.listNodes() {
 		isOpen := map[string]bool{}
 		for _, record := range slices.Concat(listAllIncidents(p, ""), listAllIncidents(p, "Ana")) {
 			for _, id := range slices.Concat(record.MessageIDs, record.RootIDs) {
 				isOpen[id] = record.IsOpen()
+				require.True(o.t, record.Kind != fold.KindMayday || o.findRoot(id).holder == o.findRoot(record.ID).holder, "%s joins two persons in %s", p.self, o.describe(p, record))
 			}
 		}
 		for index, mayday := range o.roots {
@@ -707,7 +737,7 @@ func (o *oracle) checkMaydays() {
 				isClosed := slices.ContainsFunc(slices.Collect(maps.Values(o.sent)), func(action *event.Record) bool {
 					return action.Status == client.ResponseClosed && slices.Contains(action.Names, later.id)
 				})
-				return later.id.Sender.ID == mayday.id.Sender.ID && later.phone == mayday.phone && (later.isCancel || later.isMayday && isClosed)
+				return later.id.Sender.ID == mayday.id.Sender.ID && later.phone == mayday.phone && later.holder == mayday.holder && (later.isCancel || later.isMayday && isClosed)
 			}), "%s has ended the mayday %s", p.self, mayday.id)
 		}
 	}
@@ -748,6 +778,9 @@ func (o *oracle) checkShownMaydays(p *commandPost) {
 			require.Equal(o.t, mayday.id, ids[len(ids)-1], "%s shows a closed mayday as the latest of %s", p.self, o.describe(p, record))
 		}
 		if record.PositionID != (message.ID{}) {
+			for _, id := range event.FormatIDs(o.sent[record.PositionID].Names) {
+				require.Equal(o.t, mayday.holder, o.findRoot(id).holder, "%s shows another person's position for %s", p.self, o.describe(p, record))
+			}
 			require.LessOrEqual(o.t, compareOperations(slices.MinFunc(ids, compareOperations), record.PositionID), 0, "%s shows a position from before %s", p.self, o.describe(p, record))
 		}
 	}

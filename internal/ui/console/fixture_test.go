@@ -64,7 +64,8 @@ type commandPost struct {
 	deletedSequence uint64 // the outbox no longer lists the messages up to it
 	incarnation     mesh.Incarnation
 	clockOffset     time.Duration
-	hasStreams      bool // its messages have different IDs by person and channel
+	phonePersonID   uint64 // the event.Event.PersonID of its phones
+	hasStreams      bool   // its messages have different IDs by person and channel
 	process         *process
 	runCount        mesh.Incarnation
 	ready           []func() // run before the mutex is released

@@ -51,6 +51,7 @@ func (p *commandPost) startProcess() {
 	started.replica = replica.New(replica.Config{
 		Environment: started.environment, Network: started, Store: started, Signer: started, GetRoster: p.GetRoster, After: started.after,
 		Acknowledge: func(cursor uint64) bool { p.acknowledged = cursor; return true },
+		GetPersonID: p.getPersonID,
 		Send:        func(request message.Request, options replica.Options) { _, _ = p.send(request, options) },
 	})
 	started.replica.RaiseCursor(uint64(len(p.inbox)))
@@ -279,6 +280,19 @@ func (p *commandPost) ReadEvents(ctx context.Context, ids []message.ID) ([]*even
 func (p *commandPost) ListTopic(_ context.Context, topic string) ([]message.ID, error) {
 	defer p.lockState()()
 	return p.process.replica.ListTopic(topic)
+}
+
+// getPersonID needs the mutex.
+func (p *commandPost) getPersonID(phone string) uint64 {
+	if phone == "" {
+		return 0
+	}
+	return p.phonePersonID
+}
+
+func (p *commandPost) IdentifyAuthor(_ context.Context, phone string) (event.Event, error) {
+	defer p.lockState()()
+	return p.process.replica.IdentifyAuthor(phone)
 }
 
 func (p *commandPost) ImportEvents(ctx context.Context, records []*event.Record) error {

@@ -1,8 +1,10 @@
 package tak
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"reflect"
 	"slices"
 	"strings"
@@ -21,7 +23,7 @@ type mapState struct {
 	session     *session
 	isConnected bool   // the device has had the state from before its connection
 	changeCount uint64 // of the log, when emergencies and markers were last sent
-	// emergencies holds the last event of each address, because a repetition may sound the device's alarm again.
+	// emergencies holds the last event of each UID, because a repetition may sound the device's alarm again.
 	emergencies map[string]*client.Mayday
 	// markerRevisions holds those of the latest update, since a marker that changes during one is listed again.
 	markerRevisions map[string]uint64
@@ -93,25 +95,50 @@ func (m *mapState) sendEmergencies(ctx context.Context) error {
 			continue
 		}
 		isSent[record.Address] = true
-		// A device shows the emergency that it has raised itself. It may have any other from an earlier connection.
-		address := record.Address
-		needsEvent := func(other *fold.Incident) bool {
-			return other.Address == address && slices.ContainsFunc(other.Maydays, func(sent fold.MaydayMessage) bool { return !m.session.isOrigin(sent.Origin) })
+		err = m.sendAddressEmergencies(record, changed, open.Incidents)
+	}
+	return err
+}
+
+// sendAddressEmergencies sends the emergencies of the address of sender. A lost disk can give that to several persons,
+// and each further one with an open mayday gets a numbered UID.
+func (m *mapState) sendAddressEmergencies(sender *fold.Incident, changed, open []*fold.Incident) error {
+	// A device shows the emergency that it has raised itself. It may have any other from an earlier connection.
+	selectLatestOfPersons := func(records []*fold.Incident) (latest []*fold.Incident) {
+		for _, record := range records {
+			if record.Address == sender.Address && slices.ContainsFunc(record.Maydays, func(sent fold.MaydayMessage) bool { return !m.session.isOrigin(sent.Origin) }) &&
+				!slices.ContainsFunc(latest, func(other *fold.Incident) bool { return other.PersonID == record.PersonID }) {
+				latest = append(latest, record)
+			}
 		}
-		mayday := &client.Mayday{Cancel: true}
-		if index := slices.IndexFunc(open.Incidents, needsEvent); index >= 0 {
-			record = open.Incidents[index]
+		return latest
+	}
+	changed, open = selectLatestOfPersons(changed), selectLatestOfPersons(open)
+	slices.SortFunc(open, func(a, b *fold.Incident) int { return cmp.Compare(a.PersonID, b.PersonID) })
+	contact := sender.GetContact(m.session.handheld.GetRoster())
+	for index := 0; ; index++ {
+		uid, mayday := getUID(contact)+emergencyUIDSuffix, &client.Mayday{Cancel: true}
+		if index > 0 {
+			uid = fmt.Sprint(getUID(contact), "-", index+1, emergencyUIDSuffix)
+		}
+		if m.emergencies[uid] == nil && (len(changed) == 0 || index >= max(len(changed), len(open))) {
+			return nil
+		}
+		if index < len(open) {
+			record := open[index]
 			mayday = &client.Mayday{Text: record.LatestText, Position: record.Position, PositionSource: record.PositionSource}
 			if record.PositionSource == fold.PositionSourceLastKnown {
 				mayday.Text = "The position is the last known one. " + mayday.Text
 			}
 		}
-		if (m.emergencies[address] != nil || slices.ContainsFunc(changed, needsEvent)) && !reflect.DeepEqual(mayday, m.emergencies[address]) {
-			m.emergencies[record.Address] = mayday
-			err = m.session.writeEvent(newEmergency(record.GetContact(m.session.handheld.GetRoster()), mayday, time.Now()))
+		if !reflect.DeepEqual(mayday, m.emergencies[uid]) {
+			outgoing := newEmergency(contact, mayday, time.Now())
+			outgoing.UID, m.emergencies[uid] = uid, mayday
+			if err := m.session.writeEvent(outgoing); err != nil {
+				return err
+			}
 		}
 	}
-	return err
 }
 
 // cancelOwnAlerts tells the device that the alerts that it raised in ended are over, so that it stops repeating them.
