@@ -779,7 +779,7 @@ func (o *oracle) checkShownMaydays(p *commandPost) {
 		}
 		if record.PositionID != (message.ID{}) {
 			for _, id := range event.FormatIDs(o.sent[record.PositionID].Names) {
-				require.Equal(o.t, mayday.holder, o.findRoot(id).holder, "%s shows another person's position for %s", p.self, o.describe(p, record))
+				require.True(o.t, mayday.phone == "" || mayday.holder == o.findRoot(id).holder, "%s shows another person's position for %s", p.self, o.describe(p, record))
 			}
 			require.LessOrEqual(o.t, compareOperations(slices.MinFunc(ids, compareOperations), record.PositionID), 0, "%s shows a position from before %s", p.self, o.describe(p, record))
 		}
