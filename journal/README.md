@@ -118,6 +118,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [One handheld for a team's phones](phones.md)
 - [A status describes the person, not the handheld](persons-not-handhelds.md)
 - [Callsigns after a lost disk](callsigns-after-a-lost-disk.md)
+- [Persons in events](persons-in-events.md)
 - [The pages: one keyed renderer, and state with one owner](page-rendering.md)
 - [The incident log: a cursor over the inbox, and responses as messages](incident-log.md)
 - [Open state: one incident log on every handheld](open-state.md)

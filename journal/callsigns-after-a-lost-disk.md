@@ -18,7 +18,7 @@ A private message to an unknown callsign is the second evidence, and needs no po
 
 If the evidence comes after a new person has taken the callsign, that phone is renumbered. Revoking it was rejected: a rescuer would lose the mayday button without having done anything.
 
-I expected a repair to bring that event before any mayday, because status sets go first. But eight sets are compared at once, and in 2 of 20 runs the new person's cancellation ended the former one's mayday. It is now completed only after a whole comparison with a post.
+I expected a repair to bring that event before any mayday, because status sets go first. But eight sets are compared at once, and in 2 of 20 runs the new person's cancellation ended the former one's mayday. It was then completed only after a whole comparison with a post, until [the person's ID](persons-in-events.md) replaced that wait.
 
 A message renumbers a phone only if its monotonic age shows it to be older than the disk. I first meant to use `sent_at` when a holder has restarted. A sender with a slow clock would then have renumbered a rightful holder.
 

@@ -34,12 +34,12 @@ A repeated `submit --idempotency-key` read the frames' first results, and also p
 
 The same trial then gave `not_scanned` for the video, and the exit status 4 for the command.
 
-## Find 2, open: two persons in one mayday
+## Find 2: two persons in one mayday
 
 The former "Medic" has an open mayday, the disk is lost, and a new "Medic" sends one before the repair. The handheld renames the new person, but both maydays are already filed under one callsign.
 The post showed one incident with both texts, at the second position, 15 km from the first. The first position remains only in the incident's `maydays`.
 
-Splitting the fold at a new person's mayday is not enough, because position events name only the callsign too. A fix needs the pairing in each event's header. `TestKnownIssueNewPersonsMaydayJoins…` reproduces it.
+Splitting the fold at a new person's mayday is not enough, because position events name only the callsign too. A fix needs the pairing in each event's header. [The header now names the person](persons-in-events.md).
 
 ## Other observations
 
