@@ -41,8 +41,9 @@ type cachedInput struct {
 // clients and reports, then for the jobs that are named or reported and so will be looked at, and for the rest
 // when the process is idle. It belongs to the event loop.
 type previewer struct {
-	config *Config
-	inputs ordered.Map[job.ID, *cachedInput]
+	config    *Config
+	inputs    ordered.Map[job.ID, *cachedInput]
+	originals originalCache
 	// unpreviewed holds the finished jobs whose preview has not been tried.
 	unpreviewed ordered.Map[job.ID, *cachedInput]
 	// named holds the jobs that await their preview at low priority.

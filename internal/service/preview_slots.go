@@ -48,7 +48,8 @@ func formatPreviewHeader(id job.ID, frame int) []byte { return fmt.Appendf(nil, 
 
 func (t *JobTable) selectPreviews(status job.Status, frames ...int) *previewSource {
 	source := &previewSource{handheld: t.handheld, id: status.ID, slots: map[int][]previewSlot{}}
-	if cached := t.service.previews.inputs.Get(status.ID); cached != nil {
+	source.input = t.service.previews.originals.files.Get(status.ID)
+	if cached := t.service.previews.inputs.Get(status.ID); cached != nil && source.input == nil {
 		source.input = cached.input
 	}
 	if len(status.Annotation) == 0 {

@@ -59,6 +59,7 @@ type JobRequest struct {
 	// OnStart, unless nil, is called on the loop when the ledger has taken the job, before that is on disk.
 	OnStart func(status job.Status, upload []byte)
 
+	original          []byte // the user's file, if Input is its quantized form
 	isDefaultDeadline bool
 	isRepeated        bool // its key is known
 }
@@ -79,6 +80,9 @@ type Submitter struct {
 func PrepareJob(ctx context.Context, request JobRequest, prepare PrepareFunc) (JobRequest, error) {
 	request.InputDigest = sha256.Sum256(request.Input)
 	prepared, err := prepare(ctx, request.Kind, request.Input)
+	if prepared.IsQuantized() {
+		request.original = request.Input
+	}
 	request.Input, request.Work = prepared.Input, prepared.Work
 	return request, err
 }
@@ -134,6 +138,7 @@ func (s *Submitter) StartJob(request JobRequest) (job.Status, error) {
 		status, err = s.findRepeatedJob(request)
 	}
 	if isNew := s.member.Jobs.GetOpenCount() > openCount; isNew {
+		s.service.previews.originals.addFile(status.ID, request.original)
 		s.service.previews.addInput(s.handheld, status, request.Request, request.Name != "")
 	} else {
 		s.handheld.Jobs.setDueFlag(request.IdempotencyKey, wasDue)
@@ -398,7 +403,7 @@ func (s *Submitter) inheritRequest(request *JobRequest, retried Job) error {
 		if cached == nil || cached.work.Bytes == 0 {
 			return ErrInputGone
 		}
-		request.Input, request.Work = cached.input, cached.work
+		request.Input, request.Work, request.original = cached.input, cached.work, s.service.previews.originals.files.Get(retried.ID)
 		copy(request.InputDigest[:], retried.InputSHA256)
 	} else if request.Kind != retried.Kind {
 		return fmt.Errorf("%w: kind is %q, expected %q, that of job %s", job.ErrInvalidRequest, request.Kind, retried.Kind, retried.ID)

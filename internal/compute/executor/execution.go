@@ -210,7 +210,7 @@ func prepareCalibrationFrame(ctx context.Context, detector Detector) (Prepared, 
 	info := frameInfo{IsRaw: true}
 	frame = detector.prepare(frame, &info)
 	info.Width, info.Height = frame.Width, frame.Height
-	source, err := rowstream.Compress(ctx, frame.Pixels, frame.Width, frame.Height)
+	source, err := encodeFrame(ctx, frame, &info, PrepareOptions{})
 	if err != nil {
 		return Prepared{}, err
 	}

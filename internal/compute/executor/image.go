@@ -40,6 +40,8 @@ type frameInfo struct {
 	thermal.CaptureTime
 	// PixelChecksum is that of those pixels. It is zero for a skipped frame, and in the inputs of earlier releases.
 	PixelChecksum uint32 `json:"crc,omitempty"`
+	// IsQuantized reports that the uploaded pixels are those of person.Quantize. PixelChecksum is theirs.
+	IsQuantized bool `json:"quantized,omitempty"`
 	// ExtraNormalizations are the further intensity ranges in which the frame is scanned.
 	ExtraNormalizations []person.Normalization `json:"extra_normalizations,omitempty"`
 	// Skipped is the verdict of a frame that is not scanned.
@@ -66,7 +68,7 @@ func (f frameInfo) getScanSize() (width, height int) {
 
 // visitFrames decodes one frame of file at a time and passes it to visit as it is to be scanned. A
 // damaged frame is skipped, unless all are. So are those whose indexes are in skippedFrames.
-func (d Detector) visitFrames(ctx context.Context, file *thermal.File, skippedFrames []int, visit func(*thermal.Frame, frameInfo) error) (imageInfo, error) {
+func (d Detector) visitFrames(ctx context.Context, file *thermal.File, skippedFrames []int, visit func(*thermal.Frame, *frameInfo) error) (imageInfo, error) {
 	image := imageInfo{Width: file.Width, Height: file.Height}
 	var decodeErrors []error
 	for index, page := range file.Pages {
@@ -95,10 +97,10 @@ func (d Detector) visitFrames(ctx context.Context, file *thermal.File, skippedFr
 		if info.Skipped == "" {
 			info.PixelChecksum = updatePixelChecksum(0, frame.Pixels)
 		}
-		image.Frames = append(image.Frames, info)
-		if err := visit(frame, info); err != nil {
+		if err := visit(frame, &info); err != nil {
 			return imageInfo{}, err
 		}
+		image.Frames = append(image.Frames, info)
 	}
 	return image, nil
 }

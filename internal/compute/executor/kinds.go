@@ -172,6 +172,9 @@ type hotspotScanner struct {
 }
 
 func newHotspotScanner(d Detector, info frameInfo, part job.Part) (frameScanner, error) {
+	if info.IsQuantized {
+		return nil, fmt.Errorf("the input is quantized for the kind %q, and %q needs every count", KindPerson, KindHotspot)
+	}
 	frame := thermal.Frame{Width: info.Width, Height: info.Height, IsRaw: info.IsRaw, Pixels: make([]uint16, 0, info.Width*info.Height)}
 	return &hotspotScanner{frame, part, d.MinConfidence}, nil
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"runtime"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -46,6 +47,8 @@ func acquireSlot(ctx context.Context, pixelCount int) (release func(), err error
 type PrepareOptions struct {
 	// IsSentWhole uploads every byte of the file, uncompressed. The testbed sets it unless jobs.compress is true.
 	IsSentWhole bool
+	// HasFullCounts uploads every sample exactly, also for a kind that cannot tell all of them apart.
+	HasFullCounts bool
 	// Camera and CapturedAt supply what the file does not say about its frames, from an autopilot or a video's
 	// subtitles. Either may be zero. They travel in the input of a built-in kind, and so reach its Result.
 	Camera     *thermal.Camera
@@ -62,6 +65,12 @@ func (o PrepareOptions) hasCapture() bool { return o.Camera != nil || !o.Capture
 type Prepared struct {
 	Input []byte
 	Work  job.Work
+}
+
+// IsQuantized reports whether Input has fewer intensities than the file. Its scan is the same, but the file gives better pictures.
+func (p Prepared) IsQuantized() bool {
+	_, image, _ := readStream(p.Input) // any other input has no frames
+	return slices.ContainsFunc(image.Frames, func(frame frameInfo) bool { return frame.IsQuantized })
 }
 
 // Describe returns an upper bound of the work of file from its headers alone, for one intensity range per frame.
@@ -150,13 +159,13 @@ func (d Detector) prepareStream(ctx context.Context, data []byte, options Prepar
 	if options.hasCapture() { // only a row stream has metadata
 		remainingBytes = job.MaxInputBytes
 	}
-	image, err := d.visitFrames(ctx, file, options.SkippedFrames, func(frame *thermal.Frame, _ frameInfo) (err error) {
+	image, err := d.visitFrames(ctx, file, options.SkippedFrames, func(frame *thermal.Frame, info *frameInfo) (err error) {
 		source := frame.Source
 		switch {
 		case options.IsSentWhole && (source == nil || len(source.Data) != len(data) || len(file.Pages) > 1):
 			return errStreamTooLarge
-		case !options.IsSentWhole && (source == nil || source.Encoding != rowstream.JPEG):
-			source, err = rowstream.Compress(ctx, frame.Pixels, frame.Width, frame.Height)
+		case !options.IsSentWhole:
+			source, err = encodeFrame(ctx, frame, info, options)
 			if err != nil {
 				return err
 			}

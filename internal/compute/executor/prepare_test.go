@@ -155,7 +155,7 @@ func TestPreviewAndCropsShowWhatWasScanned(t *testing.T) {
 	file := listTestFiles(t)["sequence"]
 	preview, err := EncodePreview(t.Context(), file, 1, 1024)
 	require.NoError(t, err)
-	fromStream, err := EncodePreview(t.Context(), prepareFile(t, KindPerson, file, PrepareOptions{}).Input, 1, 1024)
+	fromStream, err := EncodePreview(t.Context(), prepareFile(t, KindPerson, file, PrepareOptions{HasFullCounts: true}).Input, 1, 1024)
 	require.NoError(t, err)
 	require.Equal(t, preview, fromStream)
 	_, err = EncodePreview(t.Context(), file, 2, 1024)

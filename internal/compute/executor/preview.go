@@ -13,6 +13,7 @@ import (
 	"golang.org/x/image/draw"
 
 	"github.com/vuhara/swarmnet/internal/compute/jpegrows"
+	"github.com/vuhara/swarmnet/internal/compute/person"
 	"github.com/vuhara/swarmnet/internal/compute/rowstream"
 	"github.com/vuhara/swarmnet/internal/compute/thermal"
 )
@@ -25,7 +26,7 @@ const (
 )
 
 // EncodePreview returns a JPEG of one frame, as it was scanned, with a longer side of at most maxSide
-// pixels. The input is the user's file or a Prepared.Input, which is faster.
+// pixels. The input is the user's file or a Prepared.Input.
 func EncodePreview(ctx context.Context, input []byte, frameIndex, maxSide int) (preview []byte, err error) {
 	defer recoverPanic(&err)
 	picture, err := RenderFrame(ctx, input, frameIndex, maxSide)
@@ -59,6 +60,8 @@ type shownFrame struct {
 	width, height int // at which it is shown
 	pixelCount    int
 	decode        func(context.Context) (*thermal.Frame, error)
+	// quantizedRange is that of the original pixels, which quantized ones no longer reveal. It is nil for other frames.
+	quantizedRange *person.Normalization
 }
 
 // RenderFrame is EncodePreview without the encoding.
@@ -84,7 +87,11 @@ func RenderFrame(ctx context.Context, input []byte, frameIndex, maxSide int) (*i
 	if err != nil {
 		return nil, err
 	}
-	return frame.Resize(fitSize(shown.width, shown.height, maxSide)).Render(), nil
+	frame = frame.Resize(fitSize(shown.width, shown.height, maxSide))
+	if levels := shown.quantizedRange; levels != nil && levels.Low < levels.High {
+		return frame.RenderRange(float32(levels.Low), float32(levels.High)), nil
+	}
+	return frame.Render(), nil
 }
 
 func listFileFrames(input []byte) (frames []shownFrame, err error) {
@@ -97,7 +104,7 @@ func listFileFrames(input []byte) (frames []shownFrame, err error) {
 		return nil, err
 	}
 	for _, page := range file.Pages {
-		frames = append(frames, shownFrame{file.Width, file.Height, page.Width * page.Height, page.Decode})
+		frames = append(frames, shownFrame{file.Width, file.Height, page.Width * page.Height, page.Decode, nil})
 	}
 	return frames, nil
 }
@@ -120,7 +127,10 @@ func listStreamFrames(input []byte) (frames []shownFrame, err error) {
 				frame.Pixels = append(frame.Pixels, band...)
 			}
 			return frame, nil
-		}})
+		}, nil})
+		if info.Frames[index].IsQuantized {
+			frames[index].quantizedRange = info.Frames[index].Normalization
+		}
 	}
 	return frames, nil
 }

@@ -54,7 +54,7 @@ func (d Detector) Scan(ctx context.Context, input []byte, coreCount int) (result
 	parts := make([]findings, 1)
 	if work := Describe(d.kind, input); coreCount > 1 && d.isIncremental && work.Columns*work.Rows > workmodel.MaxOrdinaryPixelCount {
 		// Without a stream every part would decode the file. The scan below reports a file's errors.
-		if prepared, err := d.prepareStream(ctx, input, PrepareOptions{}); err == nil {
+		if prepared, err := d.prepareStream(ctx, input, PrepareOptions{HasFullCounts: true}); err == nil {
 			input, parts = prepared.Input, make([]findings, min(coreCount, workmodel.GetMaxPartCount(prepared.Work.Columns)))
 		}
 	}
@@ -165,8 +165,8 @@ func (s *partScan) scanFile(ctx context.Context, input []byte) error {
 	if err != nil {
 		return err
 	}
-	s.image, err = s.visitFrames(ctx, file, nil, func(frame *thermal.Frame, info frameInfo) error {
-		return s.scanFrame(ctx, info, func(top, bottom int) ([]uint16, error) {
+	s.image, err = s.visitFrames(ctx, file, nil, func(frame *thermal.Frame, info *frameInfo) error {
+		return s.scanFrame(ctx, *info, func(top, bottom int) ([]uint16, error) {
 			share := (float64(len(s.frameOutputs)) + float64(bottom)/float64(frame.Height)) / float64(len(file.Pages))
 			return frame.Pixels[top*frame.Width : bottom*frame.Width], s.wait(len(input), share)
 		})

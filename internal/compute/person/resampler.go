@@ -64,14 +64,34 @@ func (a axis) createFilter(outputIndex int) filter {
 	return result
 }
 
+// intensityMapping is the only way in which a scan reads a sample. Quantize relies on that.
+type intensityMapping struct{ low, high, gain uint32 }
+
+func newIntensityMapping(n Normalization) intensityMapping {
+	return intensityMapping{uint32(n.Low), uint32(n.High), convnet.MaxActivation << (fractionBits + gainBits) / uint32(n.High-n.Low)}
+}
+
+// computeIntensity returns the input of the resampling filters, which is an activation with fractionBits.
+func (m intensityMapping) computeIntensity(sample uint16) uint32 {
+	return (min(max(uint32(sample), m.low), m.high) - m.low) * m.gain >> gainBits
+}
+
+// computeActivation returns the network's input for a frame that is not resampled.
+func (m intensityMapping) computeActivation(sample uint16) uint32 {
+	return (m.computeIntensity(sample) + 1<<(fractionBits-1)) >> fractionBits
+}
+
+func (n Normalization) needsResampling(width, height int) bool {
+	return int(n.ScanWidth) != width || int(n.ScanHeight) != height
+}
+
 // resampler turns rows of the frame into rows of the network's input.
 type resampler struct {
-	normalization Normalization
-	gain          uint32
-	vertical      axis
-	startColumn   int
-	emitRow       func(row []byte)
-	output        []byte
+	mapping     intensityMapping
+	vertical    axis
+	startColumn int
+	emitRow     func(row []byte)
+	output      []byte
 
 	// The remaining fields serve a scan resolution that differs from the frame's.
 	columnFilters []filter
@@ -86,13 +106,13 @@ type resampler struct {
 func newResampler(task Task, start, end int, emitRow func(row []byte)) *resampler {
 	normalization := task.Normalization
 	r := &resampler{
-		normalization: normalization, gain: convnet.MaxActivation << (fractionBits + gainBits) / uint32(normalization.High-normalization.Low),
+		mapping:  newIntensityMapping(normalization),
 		vertical: axis{task.Height, int(normalization.ScanHeight)}, startColumn: start, emitRow: emitRow, output: make([]byte, end-start),
 	}
-	horizontal := axis{task.Width, int(normalization.ScanWidth)}
-	if horizontal.inputSide == horizontal.outputSide && r.vertical.inputSide == r.vertical.outputSide {
+	if !normalization.needsResampling(task.Width, task.Height) {
 		return r
 	}
+	horizontal := axis{task.Width, int(normalization.ScanWidth)}
 	for x := start; x < end; x++ {
 		r.columnFilters = append(r.columnFilters, horizontal.createFilter(x))
 	}
@@ -105,17 +125,17 @@ func newResampler(task Task, start, end int, emitRow func(row []byte)) *resample
 }
 
 func (r *resampler) addRow(row []uint16) {
-	low, high, gain := uint32(r.normalization.Low), uint32(r.normalization.High), r.gain
+	mapping := r.mapping
 	if r.recentRows == nil {
 		output := r.output
 		for x, sample := range row[r.startColumn:][:len(output)] {
-			output[x] = byte(((min(max(uint32(sample), low), high)-low)*gain + 1<<(fractionBits+gainBits-1)) >> (fractionBits + gainBits))
+			output[x] = byte(mapping.computeActivation(sample))
 		}
 		r.emitRow(output)
 		return
 	}
 	for x, sample := range row {
-		r.intensities[x] = int32((min(max(uint32(sample), low), high) - low) * gain >> gainBits)
+		r.intensities[x] = int32(mapping.computeIntensity(sample))
 	}
 	resampled := r.recentRows[r.inputRowCount%len(r.recentRows)]
 	for x, filter := range r.columnFilters {

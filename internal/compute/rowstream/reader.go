@@ -10,18 +10,29 @@ import (
 
 var errCorruptBand = errors.New("the band contradicts the header")
 
+type bandDecoder interface {
+	decodeBand(pixels []uint16, band []byte) error
+}
+
 // Reader decodes the bands of one frame in order.
 type Reader struct {
 	source    Source
 	bandIndex int
 	pixels    []uint16
 	jpeg      *jpegrows.Decoder
-	decoder   *predictiveDecoder
+	decoder   bandDecoder
 }
 
 // NewReader reads nothing yet.
 func NewReader(source Source) *Reader {
-	return &Reader{source: source, pixels: make([]uint16, BandRows*source.Width)}
+	r := &Reader{source: source, pixels: make([]uint16, BandRows*source.Width)}
+	switch source.Encoding {
+	case Predictive:
+		r.decoder = &predictiveDecoder{width: source.Width}
+	case Indexed:
+		r.decoder = &indexedDecoder{indexes: predictiveDecoder{width: source.Width}}
+	}
+	return r
 }
 
 // ReadBand returns the rows of the next band, which are valid until the next call. The source's Data
@@ -34,10 +45,7 @@ func (r *Reader) ReadBand() (pixels []uint16, err error) {
 	}
 	pixels = r.pixels[:s.Width*min(BandRows, s.Height-r.bandIndex*BandRows)]
 	switch {
-	case s.Encoding == Predictive:
-		if r.decoder == nil {
-			r.decoder = &predictiveDecoder{width: s.Width}
-		}
+	case r.decoder != nil:
 		err = r.decoder.decodeBand(pixels, s.Data[start:end])
 	case s.Encoding == JPEG:
 		err = r.readJPEGBand(pixels)

@@ -29,12 +29,13 @@ const (
 // Encoding is the representation of a frame's samples in the payload.
 type Encoding byte
 
-// The encodings. All but Predictive refer to the bytes of the user's file.
+// The encodings. All but Predictive and Indexed refer to the bytes of the user's file.
 const (
 	Predictive   Encoding = iota // see predictor
 	LittleEndian                 // uncompressed 16-bit samples
 	BigEndian
-	JPEG // a file that package jpegrows decodes; its luma times 257
+	JPEG    // a file that package jpegrows decodes; its luma times 257
+	Indexed // see CompressIndexed
 	encodingCount
 )
 

@@ -7,8 +7,10 @@ import (
 )
 
 // Render returns an 8-bit picture of the frame with its contrast stretched.
-func (f *Frame) Render() *image.Gray {
-	low, high := f.GetIntensityRange()
+func (f *Frame) Render() *image.Gray { return f.RenderRange(f.GetIntensityRange()) }
+
+// RenderRange is Render with the intensities of black and white; low < high.
+func (f *Frame) RenderRange(low, high float32) *image.Gray {
 	black, span := int64(low), int64(high-low)
 	gain := 255 << 32 / span
 	picture := image.NewGray(image.Rect(0, 0, f.Width, f.Height))

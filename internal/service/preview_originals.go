@@ -1,0 +1,28 @@
+package service
+
+import (
+	"github.com/vuhara/swarmnet/internal/base/ordered"
+	"github.com/vuhara/swarmnet/internal/protocol/job"
+)
+
+// maxOriginalBytes holds the latest 30 radiometric files. It also bounds those of open jobs, whose backlog can be long.
+const maxOriginalBytes = 32 << 20
+
+// originalCache holds the latest files whose upload is quantized, so that their pictures have 256 gray levels.
+// Without its file, as after a restart, a job's pictures come from the upload and have 128.
+type originalCache struct {
+	files     ordered.Map[job.ID, []byte]
+	sizeBytes int
+}
+
+// addFile ignores a nil file.
+func (c *originalCache) addFile(id job.ID, file []byte) {
+	if file == nil {
+		return
+	}
+	c.sizeBytes += cap(file) - cap(c.files.Get(id))
+	c.files.Set(id, file)
+	for c.sizeBytes > maxOriginalBytes {
+		c.files.Trim(c.files.Len()-1, func(_ job.ID, oldest []byte) { c.sizeBytes -= cap(oldest) })
+	}
+}
