@@ -8,6 +8,7 @@ package custody
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/geo"
@@ -186,6 +187,21 @@ func (m *Manager) Release(id string, receipt []byte) {
 		m.rememberReceipt(id, receipt)
 		m.removeCopy(c, receipt)
 	}
+}
+
+// CanPostpone reports whether item is new, Add would take it, and no other item awaits it. isPostponed names the
+// predecessors that the caller will Add before it, or pass to RecordReceipt.
+func (m *Manager) CanPostpone(item *Item, isPostponed func(id string) bool) bool {
+	m.recoverCopies()
+	return !m.copies.Has(item.ID) && !m.parking.byPredecessor.Has(item.ID) && m.CheckAdmission(item, len(item.Body)) == nil &&
+		!slices.ContainsFunc(item.Predecessors, func(id string) bool { return !m.copies.Has(id) && !m.receipts.Has(id) && !isPostponed(id) })
+}
+
+// RecordReceipt is Release for an item that was delivered without an Add, so that its successors do not wait for it.
+func (m *Manager) RecordReceipt(id string, receipt []byte) {
+	m.Release(id, receipt) // it may have arrived as a dormant copy
+	m.rememberReceipt(id, receipt)
+	m.parking.resumeSuccessors(id)
 }
 
 // ReplacePartner makes this drone the primary of the item id and partnerID its partner. The drone that this displaces

@@ -145,7 +145,7 @@ func (c *Custodian) handleProgress(origin mesh.NodeID, progress report) {
 
 func (c *Custodian) handleSubmit(sender mesh.NodeID, reader *wire.Reader) {
 	item := custody.Item{Protocol: mesh.ProtocolMessage, Origin: sender}
-	senderLag, waitTime := reader.Duration(), reader.Duration()
+	senderLag, waitTime, allowsPostponement := reader.Duration(), reader.Duration(), reader.Bool()
 	for range reader.Count(custody.MaxPredecessors) {
 		item.Predecessors = append(item.Predecessors, readID(reader).String())
 	}
@@ -162,32 +162,30 @@ func (c *Custodian) handleSubmit(sender mesh.NodeID, reader *wire.Reader) {
 	if !e.urgent {
 		c.throttleSubmission(e.id, len(item.Body), senderLag, waitTime)
 	}
-	c.takeCustody(e, &item, c.Clock.Now()-min(waitTime, maxOfferAge))
+	if queuedAt := c.Clock.Now() - min(waitTime, maxOfferAge); allowsPostponement && c.canPostponeCopy(e, &item) {
+		c.postponeCopy(e, &item, queuedAt)
+	} else {
+		c.takeCustody(e, &item, queuedAt)
+	}
 }
 
 // takeCustody takes a submission, which its sender had queued at the Clock time queuedAt.
 func (c *Custodian) takeCustody(e *envelope, item *custody.Item, queuedAt time.Duration) {
+	for _, id := range item.Predecessors {
+		if earlier := c.findPostponed(id); earlier != nil {
+			earlier.createCopy()
+		}
+	}
 	if e.urgent { // the sender may have escalated copies that this drone took as ordinary
 		for _, id := range append([]string{item.ID}, item.Predecessors...) {
 			c.custody.EscalateItem(id)
 		}
 	}
-	if c.held[e.id] == nil {
-		if len(item.Predecessors) > 0 && c.custody.AwaitPredecessors(item, func() { c.takeCustody(e, item, queuedAt) }) {
-			return
+	if h := c.held[e.id]; (h == nil || h.copy == nil) && !c.addCopy(e, item, queuedAt) {
+		if h != nil {
+			h.dropMessage()
 		}
-		if e.hasAudience() && !c.hasDeliveryCapacity(e) {
-			c.sendRefusal(e, causeOpenDeliveries)
-			return
-		}
-		_, err := c.custody.Add(*item) // calls HandleCopy
-		if err != nil {
-			c.sendRefusal(e, err.Error())
-			return
-		}
-		if h := c.held[e.id]; h != nil {
-			h.provenance = provenance{queuedAt, true}
-		}
+		return
 	}
 	if e.isMayday {
 		c.custody.RequestDistantHolder(item.ID)
@@ -195,9 +193,28 @@ func (c *Custodian) takeCustody(e *envelope, item *custody.Item, queuedAt time.D
 	c.acknowledgeWhenConfirmed(e.id)
 }
 
+// addCopy reports false if the submission is refused, or waits for a predecessor.
+func (c *Custodian) addCopy(e *envelope, item *custody.Item, queuedAt time.Duration) bool {
+	if len(item.Predecessors) > 0 && c.custody.AwaitPredecessors(item, func() { c.takeCustody(e, item, queuedAt) }) {
+		return false
+	}
+	if e.hasAudience() && !c.hasDeliveryCapacity(e) {
+		c.sendRefusal(e, causeOpenDeliveries)
+		return false
+	}
+	if _, err := c.custody.Add(*item); err != nil { // calls HandleCopy
+		c.sendRefusal(e, err.Error())
+		return false
+	}
+	if h := c.held[e.id]; h != nil {
+		h.provenance = provenance{queuedAt, true}
+	}
+	return true
+}
+
 // acknowledgeWhenConfirmed reports to the sender of id once two drones have it. It does nothing without a decodable copy.
 func (c *Custodian) acknowledgeWhenConfirmed(id ID) {
-	if h := c.held[id]; h != nil {
+	if h := c.held[id]; h != nil && h.copy != nil {
 		h.isSenderWaiting = true
 		if h.copy.IsConfirmed() {
 			c.timers.ScheduleAfter(&h.reportTimer, 0)
@@ -231,6 +248,7 @@ func (c *Custodian) HandleCopy(added *custody.Copy) {
 		c.Counters["message_malformed"]++
 	case c.held[e.id] != nil:
 		c.held[e.id].copy = added
+		c.held[e.id].endPostponement()
 	default:
 		c.holdMessage(added, e)
 	}
@@ -238,7 +256,10 @@ func (c *Custodian) HandleCopy(added *custody.Copy) {
 
 func (c *Custodian) findHeld(stored *custody.Copy) *heldMessage {
 	id, _ := ParseID(stored.ID) // no heldMessage has the zero ID
-	return c.held[id]
+	if h := c.held[id]; h != nil && h.copy != nil {
+		return h
+	}
+	return nil
 }
 
 // HandleConfirmed implements custody.Owner.

@@ -366,17 +366,18 @@ func TestCustodyQuotaDelaysOnlyTheAbsentRecipient(t *testing.T) {
 
 func TestRandomFaultsKeepOrderWithoutLossOrDuplicates(t *testing.T) {
 	for seed := range uint64(randomSeedCount) {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { runRandomFaults(t, seed, 0, "") })
-		t.Run(fmt.Sprint("phones and backlogs, seed ", seed), func(t *testing.T) { runRandomFaults(t, seed, 20, "", "Anna") })
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { runRandomFaults(t, seed, 0, 0, "") })
+		t.Run(fmt.Sprint("contended channel, seed ", seed), func(t *testing.T) { runRandomFaults(t, seed, testHold, 0, "") })
+		t.Run(fmt.Sprint("phones and backlogs, seed ", seed), func(t *testing.T) { runRandomFaults(t, seed, 0, 20, "", "Anna") })
 	}
 }
 
 const randomSeedCount = 20
 
-func runRandomFaults(t *testing.T, seed uint64, maxOutboxMessages int, phones ...string) {
+func runRandomFaults(t *testing.T, seed uint64, hold time.Duration, maxOutboxMessages int, phones ...string) {
 	const droneCount, handheldCount = 4, 4
 	random := rand.New(rand.NewPCG(seed, 1))
-	s := newSwarm(t, seed, droneCount, handheldCount, func(s *swarm) { s.tuning.MaxOutboxMessages = maxOutboxMessages })
+	s := newSwarm(t, seed, droneCount, handheldCount, func(s *swarm) { s.tuning.MaxOutboxMessages, s.Hold = maxOutboxMessages, hold })
 	s.Loss, s.Duplication, s.Jitter = random.Float64()*0.3, 0.1, time.Duration(random.IntN(100))*time.Millisecond
 	s.Filter = func(datagram harness.Datagram) bool {
 		if random.IntN(50) == 0 {

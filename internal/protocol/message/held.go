@@ -28,7 +28,8 @@ const (
 type heldMessage struct {
 	*envelope
 	custodian         *Custodian
-	copy              *custody.Copy
+	copy              *custody.Copy // nil while it is postponed
+	postponed         *postponedCopy
 	tasks             []*heldTask // of the recipients that neither have the message nor are revoked
 	delivered         wire.Bitmap // by recipient index
 	hasDeliveries     bool
@@ -48,23 +49,29 @@ type heldTask struct {
 	index   int
 }
 
-func (c *Custodian) holdMessage(added *custody.Copy, e *envelope) {
+// holdMessage starts the delivery of e. added is nil if its copy is postponed.
+func (c *Custodian) holdMessage(added *custody.Copy, e *envelope) *heldMessage {
 	recipients := e.listRecipients()
 	h := &heldMessage{envelope: e, custodian: c, copy: added, delivered: wire.NewBitmap(len(recipients))}
 	c.held[e.id], h.reportTimer.Fire = h, h.reportProgress
-	if h.provenance = (provenance{createdBy: c.Clock.Now()}); added.IsRecovered() {
+	if h.provenance = (provenance{createdBy: c.Clock.Now()}); added != nil && added.IsRecovered() {
 		h.provenance, h.firstPartner = c.getRecoveredProvenance(), added.GetPartner()
 	}
 	dueAt := c.Clock.Now() + h.getDelay()
 	for index, recipient := range recipients {
 		t := &heldTask{e.newTask(recipient), h, index}
-		t.isBackup = !added.IsPrimary()
+		t.isBackup = h.isBackup()
 		c.dispatcher.addTask(&t.task, t, dueAt)
 		h.tasks = append(h.tasks, t)
 	}
 	h.countDeliveries(len(recipients))
 	h.recordDeliveries(func(index int) bool { return c.marks.isDelivered(e.id, recipients[index]) })
+	return h
 }
+
+func (h *heldMessage) isBackup() bool { return h.copy != nil && !h.copy.IsPrimary() }
+
+func (h *heldMessage) isConfirmed() bool { return h.copy != nil && h.copy.IsConfirmed() }
 
 // countDeliveries adds delta to the custodian's open deliveries.
 func (h *heldMessage) countDeliveries(delta int) {
@@ -81,7 +88,7 @@ func (h *heldMessage) countDeliveries(delta int) {
 
 // getDelay returns how long this drone leaves the delivery to its partner.
 func (h *heldMessage) getDelay() (delay time.Duration) {
-	if !h.copy.IsPrimary() {
+	if h.isBackup() {
 		delay = partnerDelay + partnerTimeoutCount*h.custodian.getTimeout()
 	}
 	return delay
@@ -96,7 +103,7 @@ func (t *heldTask) getPredecessor() ID {
 // getOffer counts a former partner, and a sender that is out of reach, as holders that may have delivered the message.
 func (t *heldTask) getOffer() offer {
 	h := t.message
-	return h.buildOffer(h.custodian.Clock, !h.copy.IsConfirmed() || h.copy.GetPartner() != h.firstPartner || !h.custodian.dispatcher.isReachable(h.id.Sender.ID))
+	return h.buildOffer(h.custodian.Clock, !h.isConfirmed() || h.copy.GetPartner() != h.firstPartner || !h.custodian.dispatcher.isReachable(h.id.Sender.ID))
 }
 
 func (t *heldTask) finish(isDelivered bool) {
@@ -170,6 +177,7 @@ func (h *heldMessage) dropMessage() {
 	}
 	c.timers.Cancel(&h.reportTimer)
 	h.cancelThirdCopyNotice()
+	h.endPostponement()
 	delete(c.held, h.id)
 	h.countDeliveries(-len(h.tasks))
 }
@@ -183,7 +191,7 @@ func (h *heldMessage) sendReport(destination, partner mesh.NodeID) {
 func (h *heldMessage) reportProgress() {
 	c := h.custodian
 	var partner mesh.NodeID
-	if h.copy.IsConfirmed() {
+	if h.isConfirmed() {
 		if h.isSenderWaiting {
 			c.acknowledgedCount++
 		}
@@ -207,5 +215,10 @@ func (h *heldMessage) reportProgress() {
 		receipt = receiptRevoked
 	}
 	h.dropMessage()
-	c.custody.Release(h.copy.ID, []byte{receipt})
+	if h.copy != nil {
+		c.custody.Release(h.copy.ID, []byte{receipt})
+		return
+	}
+	c.Counters["message_copies_avoided"]++
+	c.custody.RecordReceipt(h.id.String(), []byte{receipt})
 }

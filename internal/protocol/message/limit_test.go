@@ -84,7 +84,7 @@ func TestNewSendersAndUrgentMessagesStayWithinTheBoundsOfOpenDeliveries(t *testi
 		for number := range load.messageCount {
 			id := ID{mesh.Peer{ID: mesh.HandheldID(0), Incarnation: mesh.Incarnation(number % load.senderCount)}, uint64(1 + number)}
 			e := &envelope{id: id, urgent: load.isUrgent, audience: appendRanges(nil, team), isUnicast: true}
-			s.drones[0].handleDatagram(id.Sender, e.appendTo(wire.Buffer{kindSubmit}.Duration(0).Duration(0).Size(0)))
+			s.drones[0].handleDatagram(id.Sender, e.appendTo(wire.Buffer{kindSubmit}.Duration(0).Duration(0).Bool(false).Size(0)))
 		}
 		s.waitUntil("the partner has every copy", func() bool { return s.drones[1].GetHeldCount() == s.drones[0].GetHeldCount() })
 		for _, drone := range s.drones {

@@ -136,6 +136,19 @@ func (s *sender) handleProgress(drone mesh.NodeID, progress report) {
 			l.finish(true)
 		}
 	}
+	if m.allowsPostponement && drone == m.custodian && progress.partner == 0 && m.countUndelivered() == 0 {
+		s.skipAcknowledgement(m)
+	}
+}
+
+// skipAcknowledgement finishes m, whose drone has delivered it and makes no copy.
+func (s *sender) skipAcknowledgement(m *outgoing) {
+	if m.submissionState == submissionInFlight {
+		s.RecordSuccess(false)
+		m.queue.recordLatency(m.flight, m.queue.waiting.Len() > 0)
+	}
+	m.isCustodyUnavailable = true
+	s.timers.ScheduleAfter(&m.progressTimer, 0)
 }
 
 // markStored makes m Stored. Two drones hold it, and its predecessors are stored or delivered.

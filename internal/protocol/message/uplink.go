@@ -63,6 +63,7 @@ type submission struct {
 	failureCount         int
 	timeoutCount         int // the failures that were not refusals
 	isCustodyUnavailable bool
+	allowsPostponement   bool // the latest submission let the drone postpone its copy
 }
 
 func (m *outgoing) getChargeBytes() int { return len(m.Body) + summaryBytes*(1+len(m.Recipients)) }
@@ -188,7 +189,8 @@ func (s *sender) submitMessage(m *outgoing) bool {
 	default:
 		m.custodian = s.chooseDrone(m.custodian, m.failureCount)
 	}
-	datagram := s.beginDatagram(kindSubmit).Duration(s.GetSustainedLag()).Duration(s.Clock.Now() - m.queuedAt).Size(len(predecessors))
+	m.allowsPostponement = !m.isUrgent && m.failureCount == 0 && s.network.GetChannel(m.custodian).ID != 0
+	datagram := s.beginDatagram(kindSubmit).Duration(s.GetSustainedLag()).Duration(s.Clock.Now() - m.queuedAt).Bool(m.allowsPostponement).Size(len(predecessors))
 	for _, earlier := range predecessors {
 		datagram = appendID(datagram, earlier.id)
 	}
@@ -249,6 +251,9 @@ func (s *sender) handleSubmitTimer(m *outgoing) {
 	}
 	if !m.isUrgent {
 		timeout = max(timeout, s.getFeedbackTimeout(false))
+	}
+	if m.allowsPostponement {
+		timeout += maxCopyDelay
 	}
 	if isInOnlyLink || s.Clock.Now()-m.timedFrom < min(timeout<<min(m.failureCount/2, 4), max(timeout, maxRetryInterval)) {
 		s.timers.ScheduleAfter(&m.submitTimer, s.getPath().timeout/2)

@@ -125,7 +125,7 @@ func (n *network) GetLink(neighbor mesh.NodeID) (mesh.Link, bool) {
 		Peer: peer.Environment.Self, Position: peer.Position,
 		BytesPerSecond: linkBytesPerSecond, Status: peer.network.status,
 		GrantedBytesPerSecond: linkBytesPerSecond, RadioBytesPerSecond: 3 * linkBytesPerSecond, RoundTrip: 10 * time.Millisecond, Timeout: 60 * time.Millisecond, UpTime: -mesh.Never,
-		AnsweredTime: n.node.Environment.Clock.Now(),
+		AnsweredTime: n.node.Environment.Clock.Now(), Hold: world.Hold, QueueDelay: world.Hold,
 	}, true
 }
 
@@ -150,4 +150,9 @@ func (n *network) MonitorNeighbor(peer mesh.Peer, _ time.Duration) mesh.Liveness
 	return mesh.LivenessAlive
 }
 
-func (n *network) GetChannel(mesh.NodeID) mesh.Channel { return mesh.Channel{} }
+func (n *network) GetChannel(mesh.NodeID) mesh.Channel {
+	if n.node.world.Hold > 0 {
+		return mesh.Channel{ID: 1}
+	}
+	return mesh.Channel{}
+}
