@@ -114,25 +114,33 @@ func (m *Manager) grantUploads(now time.Duration) {
 	}
 }
 
+// backoff is the wait for the next grant. It passes only while an upload waits.
+type backoff struct {
+	isDrawn bool
+	// share is the random part of the window. The window may change meanwhile.
+	share float64
+	// passed is the time so far, weighted by how idle the channels were.
+	passed, countedAt time.Duration
+}
+
 // contend counts the backoff down, and reports whether it has ended. The next call then begins another.
 func (m *Manager) contend(source mesh.NodeID, now time.Duration) bool {
 	m.environment.WakeBy(now + senseInterval)
-	elapsed := now - m.contendedAt
-	m.contendedAt = now
 	m.access.addSurvey(m.network.GetChannel(source), m.uploadRate.isBusy)
 	if links := m.network.GetDroneLinks(); len(links) > 0 {
 		m.mesh.addSurvey(m.network.GetChannel(links[0].Peer.ID), false)
 	}
-	switch {
-	case m.backoff <= 0:
-		contention := max(m.access.contention, m.mesh.contention)
-		window := float64(backoffUnit) * contention / (1.05 - contention)
-		m.backoff = 2*senseInterval + time.Duration(window*m.environment.Random.Float64()) // the first survey is old
-	case elapsed <= mesh.IdleTickInterval && m.countSendingStreams(now) < maxGrantedStreams:
+	b := &m.backoff
+	if !b.isDrawn {
+		*b = backoff{isDrawn: true, share: m.environment.Random.Float64()}
+	} else if elapsed := now - b.countedAt; elapsed <= mesh.IdleTickInterval && m.countSendingStreams(now) < maxGrantedStreams {
 		speed := math.Pow(min(1, (1.02-max(m.access.busyShare, m.mesh.busyShare))/(1.02-maxIdleBusyShare)), busyExponent)
-		m.backoff -= time.Duration(float64(elapsed) * speed)
+		b.passed += time.Duration(float64(elapsed) * speed)
 	}
-	return m.backoff <= 0
+	contention := max(m.access.contention, m.mesh.contention)
+	window := float64(backoffUnit)*contention/(1.05-contention) + float64(m.ExtraBackoff)
+	b.countedAt, b.isDrawn = now, b.passed < 2*senseInterval+time.Duration(window*b.share) // the first survey is old
+	return !b.isDrawn
 }
 
 // channelMeter averages the surveys of one channel.

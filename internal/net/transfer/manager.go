@@ -42,16 +42,18 @@ type earlyChunk struct {
 
 // Manager runs the streams of one node.
 type Manager struct {
-	environment          *mesh.Environment
-	network              mesh.Network
-	outgoing             []*Outgoing // in ascending due time
-	incoming             []*Incoming
-	early                []earlyChunk
-	scratch              wire.Buffer
-	access, mesh         channelMeter
-	backoff, contendedAt time.Duration // see contend
-	uploadRate           rateMeter
-	wasShared            bool // see IsShared
+	environment  *mesh.Environment
+	network      mesh.Network
+	outgoing     []*Outgoing // in ascending due time
+	incoming     []*Incoming
+	early        []earlyChunk
+	scratch      wire.Buffer
+	access, mesh channelMeter
+	backoff      backoff
+	uploadRate   rateMeter
+	wasShared    bool // see IsShared
+	// ExtraBackoff lengthens the window from which the backoff before each grant is drawn.
+	ExtraBackoff time.Duration
 	// DisableParity is link.Tuning.DisableParity.
 	DisableParity bool
 	// DroneBytes and HandheldBytes count the chunks exchanged with drones and with handhelds.

@@ -40,6 +40,7 @@ type load struct {
 	uploadPressure float64
 	stretch        float64 // see stretchMeter
 	shedShare      float64 // of offers that requesters should not send
+	throttle       float64 // see throttle.level
 	utilization    float64
 	mesh, access   radioLoad
 	freeBytes      int    // free space in custody
@@ -101,7 +102,7 @@ func (l *load) encode() []byte {
 	for _, share := range []float64{l.shedShare, l.utilization, l.mesh.utilization, l.access.utilization} {
 		buffer = buffer.Byte(byte(share * 100))
 	}
-	buffer = buffer.Byte(byte(min(l.uploadCount, math.MaxUint8))).Byte(byte(10 * l.uploadPressure))
+	buffer = buffer.Byte(byte(min(l.uploadCount, math.MaxUint8))).Byte(byte(10 * l.uploadPressure)).Byte(byte(math.Round(l.throttle / maxThrottle * math.MaxUint8)))
 	return buffer.Byte(encodeDuration(scaleDuration(time.Millisecond, l.stretch))).Size((min(l.freeBytes, MaxInputBytes+1<<20) + 1<<18 - 1) >> 18).Fixed64(l.kindsDigest)
 }
 
@@ -114,6 +115,7 @@ func decodeLoad(status []byte) (l load, isValid bool) {
 		*share = min(1, float64(reader.Byte())/100)
 	}
 	l.uploadCount, l.uploadPressure = int(reader.Byte()), float64(reader.Byte())/10
+	l.throttle = float64(reader.Byte()) / math.MaxUint8 * maxThrottle
 	l.stretch = max(1, float64(durationCodes[reader.Byte()])/float64(time.Millisecond))
 	l.freeBytes, l.kindsDigest = reader.Size()<<18, reader.Fixed64()
 	return l, reader.Err() == nil

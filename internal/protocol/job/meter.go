@@ -107,6 +107,7 @@ type loadMeter struct {
 	uploadRate           uploadRateMeter
 	wasBusy              bool // at sampledAt
 	uploadPressure       float64
+	throttle             throttle
 }
 
 // publishLoad updates the averages with the processor time doneWork, and replaces the drone's status.
@@ -118,8 +119,10 @@ func (m *loadMeter) publishLoad(now, doneWork time.Duration) {
 	}
 	m.wasBusy = slices.ContainsFunc(m.queue, func(t *task) bool { return t.execution != nil && t.copy.IsComplete() })
 	uploadCount, meshPeer := m.countUploads(), mesh.NodeID(0)
+	throttleSum := m.throttle.level
 	for _, link := range m.network.GetDroneLinks() {
 		neighbor, _ := decodeLoad(link.Status)
+		throttleSum += neighbor.throttle
 		meshPeer, m.mesh.bytesPerSecond, uploadCount = link.Peer.ID, link.RadioBytesPerSecond, uploadCount+neighbor.uploadCount
 	}
 	for _, t := range m.queue {
@@ -131,6 +134,8 @@ func (m *loadMeter) publishLoad(now, doneWork time.Duration) {
 	m.access.addSample(m.config.Transfers.HandheldBytes, m.network.GetChannel(mesh.HandheldID(0)), decay)
 	m.uploadPressure = min(max(m.uploadPressure*decay, float64(uploadCount)/2-1), math.MaxUint8/10.0) // both drones of a job count it
 	m.uploadRate.addReading(now, m.config.Transfers.HandheldBytes, m.listSenders())
+	m.throttle.advance(now-m.sampledAt, throttleSum/float64(1+len(m.network.GetDroneLinks())), max(m.mesh.utilization, m.access.utilization))
+	m.transfers.ExtraBackoff = m.throttle.getBackoff()
 	m.offers.decayCounts(now - m.sampledAt)
 	m.publishAt, m.sampledAt = now+loadInterval, now
 	if len(m.queue) == 0 {
@@ -183,7 +188,7 @@ func (m *loadMeter) measureLoad(now time.Duration) load {
 	if kinds := m.config.Runner.GetKinds(); len(kinds) > 0 {
 		l.speed = m.config.Runner.Estimate(kinds[0], ReferenceWork, Part{}).Total
 	}
-	l.uploadCount, l.uploadPressure = m.countUploads(), m.uploadPressure
+	l.uploadCount, l.uploadPressure, l.throttle = m.countUploads(), m.uploadPressure, m.throttle.level
 	m.visitSchedule(now, func(t *task, release releaseTimes, work time.Duration) {
 		isFirst := t.hasUrgentRank() || t.runsFirst()
 		l.allWork += max(work, time.Millisecond) // an execution that overruns its estimate seems to have none left

@@ -51,6 +51,7 @@ type task struct {
 	lease
 	computation
 	moveState
+	storageWatch
 
 	reportAt           time.Duration
 	reportDelay        time.Duration

@@ -113,6 +113,7 @@ func (w *Worker) updateTasks(now time.Duration) {
 	}
 	for _, t := range w.tasks.All() {
 		w.replaceSilentPartner(t, now)
+		w.bidder.throttle.judgeStorage(&t.storageWatch, t.isStored(), now)
 		switch {
 		case !t.copy.IsComplete() || !w.isDue(t.reportAt, now):
 		case w.config.IsRevoked(t.id.Requester.ID):
@@ -223,6 +224,7 @@ func (w *Worker) HandleConfirmed(c *custody.Copy) {
 		return
 	}
 	t.storedOn = [2]mesh.NodeID{w.self, c.GetPartner()}
+	w.bidder.throttle.judgeStorage(&t.storageWatch, true, w.getNow())
 	if t.crashCount == 0 {
 		t.scheduleReport(w.getNow(), idleReportDelay)
 	}
@@ -461,6 +463,7 @@ func (w *Worker) admitJob(id ID, s *specification, stream transfer.StreamID, acc
 		}
 		if plan.refusal == "" && w.transfers.IsShared(requester) {
 			w.transfers.GrantInTurn(requester, stream, upload.DueAt)
+			w.tasks.Get(id).watchStorage(now)
 		}
 		if plan.refusal == "" && p.isProbe {
 			w.bidder.uploadRate.recordProbe(now, requester)
