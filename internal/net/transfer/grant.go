@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
@@ -17,6 +18,8 @@ const (
 	grantChunkCount = 320
 	// grantTimeout is the silence after which a granted stream no longer keeps others waiting.
 	grantTimeout = 250 * time.Millisecond
+	// maxCopyWait exceeds the time in which a link notices that it is blocked.
+	maxCopyWait = 500 * time.Millisecond
 
 	// senseInterval is the time between two surveys, and senseWindow the time constant of their average.
 	senseInterval, senseWindow = 4 * time.Millisecond, 10 * time.Millisecond
@@ -114,6 +117,14 @@ func (m *Manager) grantUploads(now time.Duration) {
 	}
 }
 
+// hasStaleCopy reports whether a link to a drone answers, but has not carried its bulk data for maxCopyWait. A closed stream
+// cannot take that data back, so further uploads would keep the mesh congested with the copies of refused jobs.
+func (m *Manager) hasStaleCopy(now time.Duration) bool {
+	return slices.ContainsFunc(m.network.GetDroneLinks(), func(link mesh.Link) bool {
+		return !link.IsSuspect && m.network.HasUnacknowledged(link.Peer.ID, mesh.ClassBulk, now-maxCopyWait)
+	})
+}
+
 // backoff is the wait for the next grant. It passes only while an upload waits.
 type backoff struct {
 	isDrawn bool
@@ -133,7 +144,7 @@ func (m *Manager) contend(source mesh.NodeID, now time.Duration) bool {
 	b := &m.backoff
 	if !b.isDrawn {
 		*b = backoff{isDrawn: true, share: m.environment.Random.Float64()}
-	} else if elapsed := now - b.countedAt; elapsed <= mesh.IdleTickInterval && m.countSendingStreams(now) < maxGrantedStreams {
+	} else if elapsed := now - b.countedAt; elapsed <= mesh.IdleTickInterval && m.countSendingStreams(now) < maxGrantedStreams && !m.hasStaleCopy(now) {
 		speed := math.Pow(min(1, (1.02-max(m.access.busyShare, m.mesh.busyShare))/(1.02-maxIdleBusyShare)), busyExponent)
 		b.passed += time.Duration(float64(elapsed) * speed)
 	}

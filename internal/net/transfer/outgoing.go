@@ -143,7 +143,7 @@ func (m *Manager) queueChunks(o *Outgoing, now time.Duration) {
 		limit = max(int(link.GrantedBytesPerSecond*(backlogTime+link.RoundTrip+4*m.environment.GetLag()).Seconds()), minBacklogBytes)
 	}
 	if o.isShared {
-		limit = max(limit, minSharedBacklogBytes)
+		limit = min(max(int(link.BytesPerSecond*sharedBacklogTime.Seconds()), minSharedBacklogBytes), maxSharedBacklogBytes)
 	}
 	o.queuedAt = now
 	for budget := limit - m.network.GetBacklog(o.destination, o.Class); budget > 0 && o.hasSendableChunk(); budget -= chunkBytes {

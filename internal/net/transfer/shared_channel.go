@@ -14,8 +14,8 @@ const (
 	SharedStatusInterval = 400 * time.Millisecond
 	// An arriving blob is forwarded once burstChunkCount chunks fill an aggregate frame, or after maxBurstDelay.
 	burstChunkCount, maxBurstDelay = 48, 200 * time.Millisecond
-	// minSharedBacklogBytes lets the link layer fill the largest aggregate frame.
-	minSharedBacklogBytes = 64 * chunkBytes
+	// A backlog of sharedBacklogTime, within these limits, fills aggregate frames, and wastes little when its stream is closed.
+	sharedBacklogTime, minSharedBacklogBytes, maxSharedBacklogBytes = 40 * time.Millisecond, 12 * chunkBytes, 96 * chunkBytes
 )
 
 // IsShared reports whether peer is reached over a shared channel. For a peer that is no neighbor, it returns the

@@ -16,8 +16,9 @@ const (
 	lateStep, promptStep, maxThrottle = 0.7, 0.15, 6
 	// The throttle falls by busyRecovery a second, or by idleRecovery while both radios are used less than maxIdleUtilization.
 	busyRecovery, idleRecovery, maxIdleUtilization = 0.05, 0.7, 0.35
-	// throttleMixingTime is the time constant with which the throttle approaches the mean of the neighbors'.
-	throttleMixingTime = time.Second
+	// The time constants with which the throttle approaches the mean of the neighbors'. Their statuses are old, and would hold
+	// back a common rise.
+	upwardMixingTime, downwardMixingTime = time.Second, 3 * time.Second
 	// throttleUnit, times the exponential of the throttle less one, lengthens the backoff before each upload.
 	throttleUnit = 15 * time.Millisecond
 )
@@ -33,7 +34,11 @@ func (t *throttle) advance(elapsed time.Duration, neighborMean, utilization floa
 	if utilization < maxIdleUtilization {
 		recovery = idleRecovery
 	}
-	t.addStep((neighborMean-t.level)*min(1, float64(elapsed)/float64(throttleMixingTime)) - recovery*elapsed.Seconds())
+	mixingTime := upwardMixingTime
+	if neighborMean < t.level {
+		mixingTime = downwardMixingTime
+	}
+	t.addStep((neighborMean-t.level)*min(1, float64(elapsed)/float64(mixingTime)) - recovery*elapsed.Seconds())
 }
 
 func (t *throttle) getBackoff() time.Duration {
