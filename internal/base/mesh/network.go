@@ -90,6 +90,8 @@ type Link struct {
 	AnsweredTime time.Duration
 	// HasNoTransfers reports that this node's radio has lately carried neither ClassBulk nor ClassBackground.
 	HasNoTransfers bool
+	// HasBulkRadio reports that ClassBulk now takes a radio of its own, whose channel GetChannel does not survey.
+	HasBulkRadio bool
 	// IsBusy reports that the neighbor is alive, but that its link or processor is saturated.
 	IsBusy bool
 	// IsSuspect reports that the neighbor has stopped answering, so that a break is likely but not proven.

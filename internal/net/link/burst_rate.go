@@ -116,6 +116,7 @@ func (b *burstTransport) describeLink(_ time.Duration, description *mesh.Link) {
 	freeRate := rate * b.getContention(b.selectBulkLane()).getFreeShare()
 	wait := b.getMeanDelay(laneBatch)/2 + getAirtime(float64(b.GetBacklog(mesh.ClassUrgent)+b.getMessageBacklog()), freeRate)
 	description.Loss, description.BytesPerSecond, description.GrantedBytesPerSecond = b.segmentLoss, rate, freeRate
+	description.HasBulkRadio = b.selectBulkLane().isThird()
 	description.RadioBytesPerSecond = rate // a channel carries one link at a time
 	description.RoundTrip, description.QueueDelay, description.Hold = b.getMeanDelay(laneVoice), hold+wait, hold
 	description.Timeout = timeoutAttemptCount*b.getLaneTimeout(laneVoice) + urgentAckDelay + hold + 2*b.getSpike()

@@ -138,20 +138,30 @@ type backoff struct {
 func (m *Manager) contend(source mesh.NodeID, now time.Duration) bool {
 	m.environment.WakeBy(now + senseInterval)
 	m.access.addSurvey(m.network.GetChannel(source), m.uploadRate.isBusy)
-	if links := m.network.GetDroneLinks(); len(links) > 0 {
-		m.mesh.addSurvey(m.network.GetChannel(links[0].Peer.ID), false)
-	}
-	b := &m.backoff
+	b, copies := &m.backoff, m.senseCopyChannel()
 	if !b.isDrawn {
 		*b = backoff{isDrawn: true, share: m.environment.Random.Float64()}
 	} else if elapsed := now - b.countedAt; elapsed <= mesh.IdleTickInterval && m.countSendingStreams(now) < maxGrantedStreams && !m.hasStaleCopy(now) {
-		speed := math.Pow(min(1, (1.02-max(m.access.busyShare, m.mesh.busyShare))/(1.02-maxIdleBusyShare)), busyExponent)
+		speed := math.Pow(min(1, (1.02-max(m.access.busyShare, copies.busyShare))/(1.02-maxIdleBusyShare)), busyExponent)
 		b.passed += time.Duration(float64(elapsed) * speed)
 	}
-	contention := max(m.access.contention, m.mesh.contention)
+	contention := max(m.access.contention, copies.contention)
 	window := float64(backoffUnit)*contention/(1.05-contention) + float64(m.ExtraBackoff)
 	b.countedAt, b.isDrawn = now, b.passed < 2*senseInterval+time.Duration(window*b.share) // the first survey is old
 	return !b.isDrawn
+}
+
+// senseCopyChannel returns the load of the channel that would carry the second copy of an upload.
+func (m *Manager) senseCopyChannel() channelMeter {
+	links := m.network.GetDroneLinks()
+	if index := slices.IndexFunc(links, func(link mesh.Link) bool { return link.HasBulkRadio }); index >= 0 {
+		share := 1 - min(1, links[index].GrantedBytesPerSecond/links[index].BytesPerSecond)
+		return channelMeter{busyShare: share, contention: share}
+	}
+	if len(links) > 0 {
+		m.mesh.addSurvey(m.network.GetChannel(links[0].Peer.ID), false)
+	}
+	return m.mesh
 }
 
 // channelMeter averages the surveys of one channel.

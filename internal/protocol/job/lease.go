@@ -82,6 +82,8 @@ func (d *taskTable) getGrace(t *task, now time.Duration) time.Duration {
 	grace := max((presenceFactor-1)*duration, presenceFactor*d.getTimeout(partner))
 	if t.isBackground(now) {
 		grace = max(grace, backgroundGrace, (t.holderFinishAt-t.leaseUntil)/2) // its turn is far away
+	} else if !t.allowsLate && d.transfers.IsShared(partner) { // the lease is long, and a takeover must still have time
+		grace = min(grace, max(0, t.dueAt-t.leaseUntil-t.whole.Total-duration/2))
 	}
 	return grace
 }
@@ -161,6 +163,9 @@ func (k *leaseKeeper) handleResume(now time.Duration) {
 // maintainLease stops a holder whose lease has lapsed and promotes a standby whose holder is silent.
 func (k *leaseKeeper) maintainLease(t *task, now time.Duration) {
 	switch {
+	case k.shouldResign(t, now):
+		t.hasResigned = true
+		k.handOver(t, t.copy.GetPartner(), now)
 	case !t.isRunnable(now) || t.role == roleHolder && k.hasLapsed(t, now):
 		k.stopExecution(t)
 	case t.role == roleHolder || now < t.leaseUntil-probeLead || k.isIsolated():

@@ -72,6 +72,12 @@ func (d *taskTable) reportsThroughPartner(t *task) bool {
 	return !hearsRequester && isLinked && !link.IsSuspect
 }
 
+// shouldResign reports whether this drone holds t but cannot execute it. Its standby would wait out a long lease. Each
+// drone resigns once, so two that both cannot execute t do not pass it back and forth.
+func (d *taskTable) shouldResign(t *task, now time.Duration) bool {
+	return t.role == roleHolder && t.isAnswered && !t.hasResigned && t.isRunnable(now) && !d.canExecute(t) && d.transfers.IsShared(t.copy.GetPartner())
+}
+
 // replaceSilentPartner sends the second copy of a job that is not yet stored to another neighbor, if the link to its
 // partner has stopped answering. A link that is only congested stays, because another copy would add to that. Custody would do so too, but only after the job has been refused.
 func (w *Worker) replaceSilentPartner(t *task, now time.Duration) {

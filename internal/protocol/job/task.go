@@ -47,6 +47,7 @@ type task struct {
 	plannedPartner    mesh.NodeID   // the partner that plannedStorage applies to, or zero once custody has replaced it
 
 	silentPartners []mesh.NodeID // see replaceSilentPartner
+	hasResigned    bool          // see shouldResign
 
 	lease
 	computation

@@ -35,7 +35,9 @@ func (r *Requester) startUpload(job *openJob, now time.Duration) {
 	job.attempt, job.phase, job.timerAt, job.missedQueries = s.attempt, phaseUploading, now, 0
 	job.startedAt, job.Placement.Ingress, job.isPlaced, job.isStored = now, job.ingress, false, false
 	job.queriedAt, job.forecasts, job.isStallReported, job.isArriving = 0, map[mesh.NodeID]time.Duration{}, false, false
-	job.Attempts++
+	if !r.transfers.IsShared(job.ingress) { // otherwise the start is only an offer
+		job.Attempts++
+	}
 	job.addDrone(job.ingress)
 	job.Ticket.setReason(ReasonUploadTimeout, 0)
 	r.sendMessage(job.ingress, appendCandidates(s.appendTo(r.beginMessage(typeStart, job.ID)).Uint(uint64(job.upload.ID)), candidates))
@@ -68,10 +70,11 @@ func (r *Requester) handlePlacement(job *openJob, plan bid) {
 		job.recordAnswer(job.ingress, "", now)
 		r.getJobBudget(job).RecordSuccess(job.roundCount > 1)
 		job.Timing.Placed = cmp.Or(job.Timing.Placed, now-job.submittedAt)
-		job.best, job.isPlaced = plan, true
-		if r.transfers.IsShared(job.ingress) {
+		if !job.isPlaced && r.transfers.IsShared(job.ingress) {
+			job.Attempts++
 			job.startedAt = max(job.startedAt, now-r.getUsualDelay(job.ingress)/4) // the plan was made after the wait for a turn
 		}
+		job.best, job.isPlaced = plan, true
 		if plan.isDirect && job.secondUpload == nil {
 			job.secondUpload = r.transfers.SendAgain(job.upload, plan.standby)
 			r.countEvent("job_direct_copies")

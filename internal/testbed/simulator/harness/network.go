@@ -151,6 +151,9 @@ func (n *network) MonitorNeighbor(peer mesh.Peer, _ time.Duration) mesh.Liveness
 }
 
 func (n *network) GetChannel(mesh.NodeID) mesh.Channel {
+	if n.node.world.Survey != nil {
+		return n.node.world.Survey()
+	}
 	if n.node.world.Hold > 0 {
 		return mesh.Channel{ID: 1}
 	}

@@ -28,6 +28,8 @@ type World struct {
 	CapacityBytes int64
 	// Filter sees every datagram that is sent, and drops it by returning false.
 	Filter func(Datagram) bool
+	// Survey, unless nil, gives every node the survey of one shared channel.
+	Survey func() mesh.Channel
 
 	random *rand.Rand
 	nodes  []*Node // the latest incarnation of each node, in ascending ID order
