@@ -23,14 +23,15 @@ var source, relay, sink = mesh.HandheldID(0), mesh.DroneID(0), mesh.DroneID(1)
 
 // testNetwork links every pair of nodes. Unlike real links, it does not retransmit.
 type testNetwork struct {
-	t        testing.TB
-	now      time.Duration
-	random   *rand.Rand
-	arrivals timer.Queue
-	counters mesh.Counters
-	nodes    []*testNode
-	link     mesh.Link    // what GetLink reports
-	channel  mesh.Channel // what GetChannel reports
+	t         testing.TB
+	now       time.Duration
+	random    *rand.Rand
+	arrivals  timer.Queue
+	counters  mesh.Counters
+	nodes     []*testNode
+	link      mesh.Link    // what GetLink reports
+	channel   mesh.Channel // what GetChannel reports
+	busyShare float64      // of channel
 	// filter sees each datagram that is sent, and returns false to drop it.
 	filter func(payload []byte) bool
 }
@@ -66,7 +67,14 @@ func (w *testNetwork) getNode(id mesh.NodeID) *testNode {
 func (n *testNode) Handle(_ mesh.Protocol, handler mesh.Handler) { n.handler = handler }
 func (n *testNode) GetLink(mesh.NodeID) (mesh.Link, bool)        { return n.world.link, true }
 
-func (n *testNode) GetChannel(mesh.NodeID) mesh.Channel { return n.world.channel }
+func (n *testNode) GetDroneLinks() []mesh.Link { return nil }
+
+func (n *testNode) GetChannel(mesh.NodeID) mesh.Channel {
+	w := n.world
+	w.channel.BusyTime += time.Duration(float64(w.now-w.channel.SampledAt) * w.busyShare)
+	w.channel.SampledAt = w.now
+	return w.channel
+}
 
 func (n *testNode) HasUnacknowledged(destination mesh.NodeID, class mesh.Class, _ time.Duration) bool {
 	return n.GetBacklog(destination, class) > 0

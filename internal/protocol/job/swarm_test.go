@@ -55,7 +55,7 @@ func (s *testSwarm) startDrone(node *harness.Node) {
 	runner := &digestRunner{node: node, onStart: func() { s.onStart(node) }}
 	worker := NewWorker(WorkerConfig{
 		Environment: node.Environment, Network: node.Network, Transfers: transfers, Custody: copies,
-		Store: node.Store, Runner: s.wrapRunner(runner), Merge: s.merge, Tuning: s.tuning,
+		Store: node.Store, Runner: s.wrapRunner(runner), Merge: s.merge, Tuning: s.tuning, Navigator: node,
 		IsRevoked: func(id mesh.NodeID) bool { return id == s.revoked },
 	})
 	node.OnTick = func() { runner.runSlice(); copies.Tick(); worker.Tick(); transfers.Tick() }
