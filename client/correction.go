@@ -21,6 +21,11 @@ type Correction struct {
 	Result json.RawMessage `json:"result,omitempty"`
 }
 
+// IsInDoubt reports whether the job has succeeded, but a doubt or a dispute has left its image unscanned. JobRequest.RetryOf accepts it.
+func (j Job) IsInDoubt() bool {
+	return j.State == JobSucceeded && j.Correction != nil && j.Correction.State != CorrectionCorrected && j.Finding == FindingNotScanned
+}
+
 // GetBestResult returns the result of the job's correction, or else the committed one.
 func (j Job) GetBestResult() json.RawMessage {
 	if j.Correction != nil && j.Correction.Result != nil {

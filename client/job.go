@@ -35,7 +35,7 @@ type JobRequest struct {
 	Batch string // a label that groups jobs in listings and summaries
 	// Source identifies the content in place of the digest of Input. Reports with one Source are one sighting.
 	Source string
-	// RetryOf names a job that ended without a result. The new job inherits its kind, name and batch, and
+	// RetryOf names a job that ended without a result, or for which Job.IsInDoubt holds. The new job inherits its kind, name and batch, and
 	// without Input also its input, if the handheld still has that. A job is retried at most once.
 	RetryOf   string
 	Deadline  time.Duration

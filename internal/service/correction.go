@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
@@ -28,6 +29,11 @@ func (j Job) GetBestOutput() []byte {
 		return j.Correction.Output
 	}
 	return j.Output
+}
+
+// isInDoubt reports whether a doubt or a dispute has left the job's image unscanned.
+func (j Job) isInDoubt() bool {
+	return j.Correction != nil && j.Correction.State != job.Corrected && j.GetFinding() == client.FindingNotScanned
 }
 
 // getReportedOutput returns the output that the job's latest survivor report summarizes, or would.

@@ -392,8 +392,8 @@ func isSameInput(request JobRequest, retried Job) bool {
 
 // inheritRequest makes request the retry of retried.
 func (s *Submitter) inheritRequest(request *JobRequest, retried Job) error {
-	if !retried.State.IsFinal() || retried.State == job.Succeeded {
-		return fmt.Errorf("%w: job %s is %s, expected refused, failed or unknown", ErrConflict, retried.ID, retried.State)
+	if !retried.State.IsFinal() || retried.State == job.Succeeded && !retried.isInDoubt() {
+		return fmt.Errorf("%w: job %s is %s, expected refused, failed or unknown, or a result that is in doubt", ErrConflict, retried.ID, retried.State)
 	}
 	if !isSameInput(*request, retried) {
 		return ErrInputMismatch

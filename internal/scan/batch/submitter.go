@@ -94,7 +94,7 @@ func (s *Submitter) SubmitImage(ctx context.Context, path string, content []byte
 	return result
 }
 
-// runJob submits a failed job once more if retriesFailure is set.
+// runJob submits a failed job once more if retriesFailure is set. It always does so for a job whose result is in doubt.
 func (s *Submitter) runJob(ctx context.Context, request client.JobRequest, retriesFailure bool) Result {
 	s.jobSlots <- struct{}{}
 	defer func() { <-s.jobSlots }()
@@ -104,7 +104,7 @@ func (s *Submitter) runJob(ctx context.Context, request client.JobRequest, retri
 	if s.IsDetached {
 		submit = s.Handheld.SubmitJob
 	}
-	for attempt := 0; result.Err == nil; attempt++ {
+	for attempt, isRescanned := 0, false; result.Err == nil; attempt++ {
 		submitted, err := submit(ctx, request)
 		result.Job, result.Err = nil, err
 		if submitted.ID != "" {
@@ -117,8 +117,13 @@ func (s *Submitter) runJob(ctx context.Context, request client.JobRequest, retri
 		if submitted.State == client.JobRefused || submitted.State == client.JobUnknown || submitted.State == client.JobFailed && retriesFailure && attempt == 0 {
 			request.RetryOf, delay = submitted.ID, cmp.Or(delay, time.Second)
 		}
-		if submitted.RetriedAs != "" { // an earlier run of the command has retried it
+		// An earlier run of the command has retried it. A correction may have found people in it since.
+		if submitted.RetriedAs != "" && (submitted.State != client.JobSucceeded || submitted.Finding != client.FindingPeople) {
 			request.RetryOf, attempt = submitted.ID, attempt-1
+			continue
+		}
+		if submitted.IsInDoubt() && !isRescanned {
+			request.RetryOf, attempt, isRescanned = submitted.ID, attempt-1, true
 			continue
 		}
 		if delay == 0 || delay > maxRetryDelay || attempt == s.RetryCount {

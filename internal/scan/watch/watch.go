@@ -60,6 +60,8 @@ type watcher struct {
 	journal   *journal
 	// busyDigests holds the contents that are being scanned.
 	busyDigests sync.Map
+	// doubtedDigests holds the contents whose results were in doubt at the start, until they are scanned again.
+	doubtedDigests sync.Map
 
 	mutex     sync.Mutex
 	isClaimed map[fileState]bool // of the listed files that are finished or in progress
@@ -83,6 +85,9 @@ func ScanDirectory(ctx context.Context, submitter *batch.Submitter, directory, s
 		return fmt.Errorf("open the journal of --watch: %w", err)
 	}
 	defer func() { _ = w.journal.file.Close() }() // a lost line only repeats an outcome
+	if err := w.loadDoubtedDigests(ctx); err != nil {
+		w.OnNotice(fmt.Sprintf("warning: images whose results are in doubt may not be scanned again: %v", err))
+	}
 	w.OnNotice(fmt.Sprintf("Watching %s; press Ctrl-C to stop.", directory))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(w.ParallelCount)
@@ -91,6 +96,20 @@ func ScanDirectory(ctx context.Context, submitter *batch.Submitter, directory, s
 		realtime.Sleep(ctx, listingInterval)
 	}
 	return group.Wait()
+}
+
+func (w *watcher) loadDoubtedDigests(ctx context.Context) error {
+	for query := (client.JobQuery{Findings: []client.Finding{client.FindingNotScanned}, OmitsSuperseded: true, Limit: client.MaxPageLimit}); ; {
+		list, err := w.Handheld.QueryJobs(ctx, query)
+		for _, listed := range list.Jobs {
+			if listed.IsInDoubt() {
+				w.doubtedDigests.Store(listed.InputSHA256, true)
+			}
+		}
+		if query.Before = list.NextBefore; err != nil || query.Before == "" {
+			return err
+		}
+	}
 }
 
 // submitWritten starts a job for each new file that is as the previous listing found it, and returns this listing.
@@ -204,10 +223,15 @@ func (w *watcher) submitFile(ctx context.Context, path string, state fileState) 
 	if video.IsVideo(path) {
 		return w.submitVideo(ctx, path, state, entry)
 	}
-	if isFinished, err := w.skipFinished(path, entry); isFinished {
-		return err
+	if _, isDoubted := w.doubtedDigests.Load(entry.Digest); !isDoubted {
+		if isFinished, err := w.skipFinished(path, entry); isFinished {
+			return err
+		}
 	}
-	return w.recordResult(ctx, w.SubmitImage(ctx, path, content, w.formatKey(entry.Digest)), entry)
+	if err = w.recordResult(ctx, w.SubmitImage(ctx, path, content, w.formatKey(entry.Digest)), entry); err == nil {
+		w.doubtedDigests.Delete(entry.Digest)
+	}
+	return err
 }
 
 func (w *watcher) formatKey(digest string) string {

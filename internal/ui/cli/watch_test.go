@@ -22,12 +22,18 @@ import (
 
 // startSwarm returns a swarm that the commands find through their profile.
 func startSwarm(t *testing.T) (swarm *inprocess.Swarm, profileDirectory string) {
-	swarm, profileDirectory = inprocess.Start(t, inprocess.Options{}), t.TempDir()
+	swarm = inprocess.Start(t, inprocess.Options{})
+	return swarm, selectSwarm(t, swarm)
+}
+
+// selectSwarm makes the commands use swarm.
+func selectSwarm(t *testing.T, swarm *inprocess.Swarm) (profileDirectory string) {
+	profileDirectory = t.TempDir()
 	t.Setenv(client.ProfileVariable, filepath.Join(profileDirectory, "profile.json"))
 	t.Setenv("SWARMNET_API", swarm.Endpoint.URL)
 	t.Setenv("SWARMNET_TOKEN", swarm.Endpoint.Token)
 	t.Setenv("SWARMNET_HANDHELD", "")
-	return swarm, profileDirectory
+	return profileDirectory
 }
 
 // watchUntil runs submit --watch until it has printed count jobs.

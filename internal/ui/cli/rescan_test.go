@@ -1,0 +1,63 @@
+package cli_test
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/protocol/job"
+	"github.com/vuhara/swarmnet/internal/service"
+	"github.com/vuhara/swarmnet/internal/testbed/live/inprocess"
+	"github.com/vuhara/swarmnet/internal/testbed/sampledata"
+)
+
+// doubtingJobs lets a test send a drone's doubt to Alpha1.
+type doubtingJobs struct {
+	service.Jobs
+	handler func(job.Status, job.Correction, func())
+}
+
+func (j *doubtingJobs) HandleCorrections(handler func(job.Status, job.Correction, func())) {
+	j.handler = handler
+}
+
+func TestImageWhoseResultIsInDoubtIsScannedAgain(t *testing.T) {
+	jobs := &doubtingJobs{}
+	swarm := inprocess.Start(t, inprocess.Options{Adapt: func(member *service.Member) {
+		if member.ID == mesh.HandheldID(0) {
+			jobs.Jobs, member.Jobs = member.Jobs, jobs
+		}
+	}})
+	selectSwarm(t, swarm)
+	card := t.TempDir()
+	path := filepath.Join(card, "empty.jpg")
+	require.NoError(t, os.WriteFile(path, sampledata.EmptyImage, 0o600))
+	for name, scanImage := range map[string]func() client.Job{
+		"watch": func() client.Job { return watchUntil(t, card, 1, "--kind=person")[0] },
+		"submit": func() (scanned client.Job) {
+			require.NoError(t, json.Unmarshal([]byte(runCommand(t, 0, "submit", "--json", "--allow-late", "--idempotency-key=key", path)), &scanned))
+			return scanned
+		},
+	} {
+		latest := scanImage()
+		for range 2 {
+			doubtedID, confirmed := latest.ID, make(chan struct{})
+			_, err := swarm.Connect(inprocess.Alpha1).SubmitJob(t.Context(), client.JobRequest{RetryOf: doubtedID, Input: sampledata.EmptyImage, AllowLate: true})
+			require.ErrorContains(t, err, "expected refused", name)
+			swarm.CallOnLoop(func() {
+				final, err := jobs.Find(doubtedID)
+				assert.NoError(t, err)
+				jobs.handler(final, job.Correction{State: job.Doubted, Drone: mesh.DroneID(1)}, func() { close(confirmed) })
+			})
+			<-confirmed
+			latest = scanImage()
+			require.Equal(t, []any{doubtedID, client.FindingNobody}, []any{latest.RetryOf, latest.Finding}, name)
+		}
+	}
+}
