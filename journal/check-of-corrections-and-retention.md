@@ -44,7 +44,7 @@ Splitting the fold at a new person's mayday is not enough, because position even
 ## Other observations
 
 - A handheld that first started after 1,220 all-hands messages, and was then killed several times, had `maybe_repeat` on all of them. That is the safe error, but the mark then says little.
-- `watch`, and `submit` with the same key, do not scan a doubted image again, and `retry_of` refuses a job that has succeeded. The image needs a new key.
+- `watch`, and `submit` with the same key, do not scan a doubted image again, and `retry_of` refuses a job that has succeeded. The image needed a new key. All three now accept it, `watch` at its next start.
 - An idle node on a disk without a free byte reports no fault while its log's files still have space. With those filled, the fault appears, and a mayday of 4,020 bytes still arrives.
 
 ## Changed tests

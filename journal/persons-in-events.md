@@ -38,3 +38,4 @@ No packet type and no duration constant was added. A header grows by 1 byte, or 
 
 The random histories gained an operation: a disk is lost, a new or the returning person gets the callsign, and sends a mayday or a cancellation at once. The oracle keeps its own count of holders.
 That changes each seed's history. The default 24 earlier ones passed with the fix before the operation was added.
+Seeds 0 to 299 pass with it. With every ID set to zero, 20 of the first 24 fail.

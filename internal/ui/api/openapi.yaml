@@ -152,7 +152,8 @@ paths:
           in: query
           schema: {type: string}
           description: >-
-            A job that was refused, failed or is unknown. The new job inherits its kind, name and batch. An empty body reuses its input (410 if
+            A job that was refused, failed or is unknown, or that a doubt or a dispute has left with the finding not_scanned.
+            The new job inherits its kind, name and batch. An empty body reuses its input (410 if
             that is gone), and any other body must be the same file (422). A job has one retry, which every repetition returns.
         - {name: deadline, in: query, schema: {type: string}, description: "A duration such as 3s, at most 24h. The default is 3 s for each started megabyte, or more for many pixels."}
         - {name: allow_late, in: query, schema: {type: boolean, default: false}, description: "Wait out overload, lost coverage and restarts instead of being refused."}
