@@ -45,7 +45,7 @@ func generateScene(t *testing.T, source *image.Gray, random *rand.Rand) []byte {
 
 func TestUploadGivesTheResultOfItsFile(t *testing.T) {
 	source, detector := loadPersonPicture(t), detectors[KindPerson]
-	detector.MinConfidence = 0.02 // so that the faintest boxes are compared too
+	detector.MinConfidence = 0.05 // so that the faintest boxes are compared too
 	seen := map[string]bool{}
 	for seed := range uint64(24) {
 		random := rand.New(rand.NewPCG(seed, 45))

@@ -79,10 +79,10 @@ func fitWeights(pixels []uint16, width, height int, step uint16) (weights [featu
 	if width < 3 || height < 2 {
 		return weights
 	}
-	var system [featureCount][featureCount + 1]float64
+	system := newLeastSquares(featureCount)
 	for index := range min(sampleCount, len(pixels)/8) {
-		// Multiples of the golden ratio spread the columns evenly.
-		x, y := 1+int(uint32(index)*0x9e3779b9>>16)*(width-2)>>16, 1+index*(height-1)/min(sampleCount, len(pixels)/8)
+		x, y := getSamplePosition(index, min(sampleCount, len(pixels)/8), width-2, height-1)
+		x, y = x+1, y+1
 		mean := int(pixels[max(y-historyRows, 0)*width+x]) << meanBits
 		for row := max(y-historyRows, 0); row < y; row++ {
 			mean += (int(pixels[row*width+x])<<meanBits - mean) >> meanShift
@@ -93,34 +93,10 @@ func fitWeights(pixels []uint16, width, height int, step uint16) (weights [featu
 			terms[term] = (terms[term] - float64(above[1])) / float64(step)
 		}
 		importance := 1 / (16 + terms[0]*terms[0] + terms[1]*terms[1] + terms[2]*terms[2] + terms[3]*terms[3])
-		for row := range system {
-			for column := range terms {
-				system[row][column] += importance * terms[row] * terms[column]
-			}
-		}
+		system.addEquation(terms[:], importance)
 	}
-	for index, weight := range solveSystem(system) {
+	for index, weight := range system.solve() {
 		weights[index] = int32(max(min(math.Round(weight*(1<<weightBits)), maxWeight), -maxWeight))
 	}
 	return weights
-}
-
-// solveSystem applies Gauss-Jordan elimination to normal equations. A small ridge makes them positive definite.
-func solveSystem(system [featureCount][featureCount + 1]float64) (solution [featureCount]float64) {
-	for index := range system {
-		system[index][index] = system[index][index]*(1+1e-6) + 1e-3
-	}
-	for pivot := range system {
-		for row := range system {
-			if factor := system[row][pivot] / system[pivot][pivot]; row != pivot {
-				for column := range system[row] {
-					system[row][column] -= factor * system[pivot][column]
-				}
-			}
-		}
-	}
-	for index := range solution {
-		solution[index] = system[index][featureCount] / system[index][index]
-	}
-	return solution
 }

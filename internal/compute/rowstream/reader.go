@@ -30,7 +30,7 @@ func NewReader(source Source) *Reader {
 	case Predictive:
 		r.decoder = &predictiveDecoder{width: source.Width}
 	case Indexed:
-		r.decoder = &indexedDecoder{indexes: predictiveDecoder{width: source.Width}}
+		r.decoder = &indexedDecoder{width: source.Width}
 	}
 	return r
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -24,6 +25,12 @@ func generateNoise(width, height int, sigma float64) []uint16 {
 
 func compressPixels(tb testing.TB, pixels []uint16, width int) *Source {
 	source, err := Compress(tb.Context(), pixels, width, len(pixels)/width)
+	require.NoError(tb, err)
+	return source
+}
+
+func indexPixels(tb testing.TB, pixels []uint16, width int) *Source {
+	source, err := CompressIndexed(tb.Context(), pixels, width, len(pixels)/width)
 	require.NoError(tb, err)
 	return source
 }
@@ -64,11 +71,11 @@ func TestEveryFrameIsRestoredBandByBand(t *testing.T) {
 	} {
 		for _, size := range [][2]int{{1, 1}, {2, 40}, {50, 1}, {67, 33}, {maxSide, 17}} {
 			pixels := generatePixels(size[0], size[1], getSample)
-			order := []binary.ByteOrder{binary.LittleEndian, binary.BigEndian}[len(sources)/2%2]
+			order := []binary.ByteOrder{binary.LittleEndian, binary.BigEndian}[len(sources)/3%2]
 			file, err := binary.Append([]byte("header"), order, pixels)
 			require.NoError(t, err)
 			sources = append(sources, compressPixels(t, pixels, size[0]), NewUncompressedSource(append(file, "trailer"...), len("header"), size[0], size[1], order))
-			expected = append(append(expected, pixels...), pixels...)
+			sources, expected = append(sources, indexPixels(t, pixels, size[0])), slices.Concat(expected, pixels, pixels, pixels)
 		}
 	}
 	require.Equal(t, expected, decodeWhileArriving(t, Encode([]byte("metadata"), sources)))
@@ -83,6 +90,7 @@ func TestNoiseIsCodedNearItsEntropy(t *testing.T) {
 
 func FuzzReader(f *testing.F) {
 	f.Add(Encode([]byte("{}"), []*Source{compressPixels(f, generateNoise(24, 20, 3), 24), compressPixels(f, generateNoise(8, 8, 900), 8)}))
+	f.Add(Encode(nil, []*Source{indexPixels(f, generateNoise(24, 20, 3), 24), indexPixels(f, generateNoise(8, 8, 900), 8)}))
 	f.Add(Encode(nil, []*Source{NewUncompressedSource(make([]byte, 128), 0, 8, 8, binary.BigEndian)}))
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		header, err := ParseHeader(stream)
@@ -107,23 +115,24 @@ func FuzzRoundTrip(f *testing.F) {
 		pixels := make([]uint16, len(data)/2/int(width)*int(width))
 		ReadSamples(pixels, data, binary.LittleEndian)
 		require.Equal(t, pixels, decodeWhileArriving(t, Encode(nil, []*Source{compressPixels(t, pixels, int(width))})))
+		require.Equal(t, pixels, decodeWhileArriving(t, Encode(nil, []*Source{indexPixels(t, pixels, int(width))})))
 	})
 }
 
 func BenchmarkCodec(b *testing.B) {
 	pixels := generateNoise(500, 400, 28)
-	source := compressPixels(b, pixels, 500)
-	b.Run("encode", func(b *testing.B) {
-		for b.Loop() {
-			compressPixels(b, pixels, 500)
-		}
-		b.ReportMetric(400_000/float64(len(source.Data)), "ratio")
-	})
-	b.Run("decode", func(b *testing.B) {
-		for b.Loop() {
-			for reader, band := NewReader(*source), 0; band < len(source.BandEnds); band++ {
-				_, _ = reader.ReadBand()
+	for name, encode := range map[string]func(testing.TB, []uint16, int) *Source{"predictive": compressPixels, "indexed": indexPixels} {
+		source := encode(b, pixels, 500)
+		b.Run(name+"/encode", func(b *testing.B) {
+			for b.Loop() {
+				encode(b, pixels, 500)
 			}
-		}
-	})
+			b.ReportMetric(400_000/float64(len(source.Data)), "ratio")
+		})
+		b.Run(name+"/decode", func(b *testing.B) {
+			for b.Loop() {
+				require.NoError(b, readAllBands(*source))
+			}
+		})
+	}
 }
