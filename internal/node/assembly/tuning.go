@@ -26,6 +26,15 @@ type Tuning struct {
 	Message    message.Tuning    `yaml:"message"`
 	Attachment attachment.Tuning `yaml:"attachment"`
 	Telemetry  telemetry.Tuning  `yaml:"telemetry"`
+	Upload     UploadTuning      `yaml:"upload"`
+}
+
+// UploadTuning selects how the testbed's handhelds prepare a file.
+type UploadTuning struct {
+	// FullCounts uploads every count of the sensor for a person scan. That saves about 10 ms of x86 processor time on
+	// the handheld and 7 ms on a drone. It is off because it doubles the bytes for the same result; turn it on only
+	// for comparison (journal/quantized-upload.md).
+	FullCounts bool `yaml:"full_counts"`
 }
 
 // Validate reports an out-of-range value, also of a protocol that this type of node does not run.
@@ -46,6 +55,7 @@ func (t Tuning) ValidateForField() error {
 		"link.disable_grants":          t.Link.DisableGrants,
 		"route.predict.mode":           cmp.Or(t.Route.Predict.Mode, predict.ModeFused) != predict.ModeFused,
 		"attachment.delivery":          t.Attachment.Delivery != "",
+		"upload.full_counts":           t.Upload.FullCounts,
 		"job.placement":                t.Job.Placement != "",
 		"job.always_offer":             t.Job.AlwaysOffer,
 		"job.split":                    t.Job.Split != "",

@@ -17,8 +17,8 @@ import (
 
 // newImageScans returns the scans of jobs.images. They are the production code, which runs once for each distinct
 // input. That saves the host's time only: a node pays the bytes and the virtual time of every job.
-func newImageScans(jobs scenario.Jobs) (*scans, error) {
-	images, err := workload.ScanImages(context.Background(), jobs)
+func newImageScans(s *scenario.Scenario) (*scans, error) {
+	images, err := workload.ScanImages(context.Background(), s)
 	if err != nil {
 		return nil, err
 	}

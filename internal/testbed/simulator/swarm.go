@@ -103,7 +103,7 @@ func NewSwarm(config Config) (*Swarm, error) {
 	}
 	s.scans = newChecksumScans(&s.Scenario.Jobs)
 	if len(s.Scenario.Jobs.Images) > 0 {
-		s.scans, err = newImageScans(s.Scenario.Jobs)
+		s.scans, err = newImageScans(s.Scenario)
 		if err != nil {
 			return nil, err
 		}

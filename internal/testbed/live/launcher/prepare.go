@@ -84,7 +84,7 @@ func (l *launcher) writeInputs(ctx context.Context) (err error) {
 		return nil
 	}
 	l.printf("scanning jobs.images for the reference results")
-	images, err := workload.ScanImages(ctx, l.Scenario.Jobs)
+	images, err := workload.ScanImages(ctx, l.Scenario)
 	if err != nil {
 		return err
 	}

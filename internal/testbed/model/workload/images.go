@@ -18,6 +18,7 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/compute/thermal"
+	"github.com/vuhara/swarmnet/internal/node/assembly"
 	"github.com/vuhara/swarmnet/internal/testbed/model/scenario"
 )
 
@@ -29,6 +30,8 @@ const (
 	// The time of a preparation is a model, because a measured one would keep a seed from replaying a run.
 	// journal/simulator-real-files.md has the measurements.
 	preparationPerPixel, preparationPerFileByte = 25 * time.Nanosecond, 7 * time.Nanosecond
+	// quantizationPerPixel is added for a quantized upload (journal/quantized-upload.md).
+	quantizationPerPixel = 32 * time.Nanosecond
 )
 
 // ImageInputs are the files of jobs.images. A result is right if it equals that of a local scan of the file.
@@ -42,10 +45,12 @@ type ReferenceImage struct {
 	Path           string
 	Input, Outcome []byte
 	PixelCount     int
+	IsQuantized    bool
 }
 
-// ScanImages reads and scans the files of jobs.Images. It fails if the upload of one gives other detections than the file.
-func ScanImages(ctx context.Context, jobs scenario.Jobs) (*ImageInputs, error) {
+// ScanImages reads and scans the files of s.Jobs.Images. It fails if the upload of one gives other detections than the file.
+func ScanImages(ctx context.Context, s *scenario.Scenario) (*ImageInputs, error) {
+	jobs, options := s.Jobs, getPrepareOptions(s)
 	inputs := &ImageInputs{Kind: cmp.Or(jobs.Kind, executor.DefaultKind)}
 	for _, listed := range jobs.Images {
 		paths, err := listImageFiles(listed)
@@ -61,7 +66,7 @@ func ScanImages(ctx context.Context, jobs scenario.Jobs) (*ImageInputs, error) {
 	for index := range inputs.Images {
 		group.Go(func() error {
 			image := &inputs.Images[index]
-			if err := inputs.scanImage(ctx, image, getPrepareOptions(jobs)); err != nil {
+			if err := inputs.scanImage(ctx, image, options); err != nil {
 				return fmt.Errorf("jobs.images: %s: %w", image.Path, err)
 			}
 			return nil
@@ -70,8 +75,10 @@ func ScanImages(ctx context.Context, jobs scenario.Jobs) (*ImageInputs, error) {
 	return inputs, group.Wait()
 }
 
-func getPrepareOptions(jobs scenario.Jobs) executor.PrepareOptions {
-	return executor.PrepareOptions{IsSentWhole: !jobs.Compress}
+func getPrepareOptions(s *scenario.Scenario) executor.PrepareOptions {
+	var tuning assembly.Tuning
+	_ = s.DecodeTuning(&tuning) // the simulator and the launcher have refused invalid keys
+	return executor.PrepareOptions{IsSentWhole: !s.Jobs.Compress, HasFullCounts: tuning.Upload.FullCounts}
 }
 
 // listImageFiles returns path if it is a file, or else up to 256 images of that directory, evenly spaced by name.
@@ -109,7 +116,7 @@ func (i *ImageInputs) scanImage(ctx context.Context, image *ReferenceImage, opti
 	if err != nil {
 		return err
 	}
-	image.PixelCount = prepared.Work.Columns * prepared.Work.Rows
+	image.PixelCount, image.IsQuantized = prepared.Work.Columns*prepared.Work.Rows, prepared.IsQuantized()
 	return compareUpload(ctx, i.Kind, image.Input, prepared.Input)
 }
 
@@ -146,8 +153,11 @@ func (i *ImageInputs) Prepare(ctx context.Context, input []byte, options executo
 
 // GetPreparationTime implements Inputs.
 func (i *ImageInputs) GetPreparationTime(seed uint64) time.Duration {
-	image := i.getImage(seed)
-	return time.Duration(image.PixelCount)*preparationPerPixel + time.Duration(len(image.Input))*preparationPerFileByte
+	image, perPixel := i.getImage(seed), preparationPerPixel
+	if image.IsQuantized {
+		perPixel += quantizationPerPixel
+	}
+	return time.Duration(image.PixelCount)*perPixel + time.Duration(len(image.Input))*preparationPerFileByte
 }
 
 // Check implements Inputs.

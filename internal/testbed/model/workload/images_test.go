@@ -21,7 +21,7 @@ func TestImagesAreFilesAndDirectories(t *testing.T) {
 	notes := filepath.Join(directory, "notes.txt")
 	require.NoError(t, os.WriteFile(notes, []byte("no image"), 0o600))
 	scanImages := func(listed ...string) (*ImageInputs, error) {
-		return ScanImages(t.Context(), scenario.Jobs{Kind: executor.KindHotspot, Images: listed, Compress: true})
+		return ScanImages(t.Context(), &scenario.Scenario{Jobs: scenario.Jobs{Kind: executor.KindHotspot, Images: listed, Compress: true}})
 	}
 	inputs, err := scanImages(single, directory)
 	require.NoError(t, err)
@@ -41,4 +41,16 @@ func TestUploadMustGiveTheResultOfItsFile(t *testing.T) {
 	file := synthetic.Generate(1, 20_000)
 	require.NoError(t, compareUpload(t.Context(), executor.KindHotspot, file, file))
 	require.ErrorContains(t, compareUpload(t.Context(), executor.KindHotspot, file, synthetic.Generate(2, 20_000)), "another result than the file")
+}
+
+func TestTuningSelectsTheFullCounts(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "frame")
+	require.NoError(t, os.WriteFile(path, synthetic.Generate(1, 400_000), 0o600))
+	for _, hasFullCounts := range []bool{false, true} {
+		s := &scenario.Scenario{Jobs: scenario.Jobs{Images: []string{path}, Compress: true}}
+		s.Tuning = map[string]any{"upload": map[string]any{"full_counts": hasFullCounts}}
+		inputs, err := ScanImages(t.Context(), s)
+		require.NoError(t, err)
+		require.Equal(t, !hasFullCounts, inputs.Images[0].IsQuantized)
+	}
 }

@@ -93,7 +93,7 @@ func (d *Driver) startRefusalTimer(offered *offeredJob) {
 }
 
 func (d *Driver) prepareFile(ctx context.Context, _ string, file []byte) (executor.Prepared, error) {
-	return d.Inputs.Prepare(ctx, file, getPrepareOptions(d.Plan.scenario.Jobs))
+	return d.Inputs.Prepare(ctx, file, d.Plan.prepareOptions)
 }
 
 func (d *Driver) prepareJob(request service.JobRequest) service.JobRequest {

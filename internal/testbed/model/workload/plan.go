@@ -11,6 +11,7 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/testbed/model/scenario"
 )
 
@@ -33,6 +34,7 @@ type Plan struct {
 
 	scenario                       *scenario.Scenario
 	getPosition                    PositionFunc
+	prepareOptions                 executor.PrepareOptions
 	jobWeightSum, messageWeightSum float64
 	// ranking lists all handhelds by descending popularity. Each recipient class but team keeps this order.
 	ranking        []mesh.NodeID
@@ -47,7 +49,7 @@ type Plan struct {
 
 // NewPlan returns the load of the scenario.
 func NewPlan(s *scenario.Scenario, getPosition PositionFunc) *Plan {
-	plan := &Plan{End: s.DurationS.Duration(), scenario: s, getPosition: getPosition}
+	plan := &Plan{End: s.DurationS.Duration(), scenario: s, getPosition: getPosition, prepareOptions: getPrepareOptions(s)}
 	plan.maydays = newMaydayPlan(s, rand.New(rand.NewPCG(s.Seed, maydayStream)).Perm(s.GetHandheldCount()))
 	for _, group := range s.Handhelds {
 		plan.jobWeightSum += group.JobWeight * float64(group.Count)
