@@ -36,6 +36,8 @@ type feed struct {
 	timer  timer.Timer
 	// hasRequests reports that requested entries are still queued.
 	hasRequests bool
+	// hasConfirmations reports that an entry in queueUrgent asks for a confirmation, which its sender awaits.
+	hasConfirmations bool
 }
 
 // floodEntry queues e for every neighboring drone. When its turn comes, it is skipped for those that others cover.
@@ -83,6 +85,7 @@ func (l *Log) queueEntry(peer mesh.NodeID, e *entry, flags recordFlags) {
 		queue = &current.queues[queueRequestedUrgent]
 	} else if isUrgent {
 		queue = &current.queues[queueUrgent]
+		current.hasConfirmations = current.hasConfirmations || flags.has(flagConfirmation)
 	}
 	queue.Set(e, queue.Get(e)|flags)
 }
@@ -96,17 +99,23 @@ func (f *feed) countEntries() (count int) {
 
 // serveFeed sends one batch. A feed whose link has broken is dropped: setsync, or the handheld's next anchor, repairs that.
 func (l *Log) serveFeed(f *feed) {
-	if _, isLinked := l.network.GetLink(f.peer); !isLinked || f.countEntries() == 0 {
+	link, isLinked := l.network.GetLink(f.peer)
+	if !isLinked || f.countEntries() == 0 {
 		l.feeds.Delete(f.peer)
 		return
 	}
-	for index, class := range [queueCount]mesh.Class{queueUrgent: mesh.ClassUrgent, queueRequestedUrgent: mesh.ClassRepair, queueOrdinary: mesh.ClassMessage} {
+	classes := [queueCount]mesh.Class{queueUrgent: mesh.ClassUrgent, queueRequestedUrgent: mesh.ClassRepair, queueOrdinary: mesh.ClassMessage}
+	if !f.hasConfirmations {
+		classes[queueUrgent] = l.selectFloodClass(&link)
+	}
+	for index, class := range classes {
 		if f.queues[index].Len() > 0 {
 			l.serveQueue(f.peer, &f.queues[index], class)
 			l.batcher.flushBatches()
 		}
 	}
 	f.hasRequests = f.hasRequests && f.countEntries() > 0
+	f.hasConfirmations = f.hasConfirmations && f.queues[queueUrgent].Len() > 0
 	switch {
 	case f.countEntries() > 0:
 		l.timers.ScheduleAfter(&f.timer, mesh.TickInterval)

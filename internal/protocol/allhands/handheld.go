@@ -79,7 +79,7 @@ func (e *Endpoint) sendRecord(drone mesh.NodeID, class mesh.Class, r *record, ma
 
 // Acknowledge sends drone the receipt of the entry id, which must be synced in the inbox.
 func (e *Endpoint) Acknowledge(drone mesh.NodeID, id ID) {
-	e.sendRecord(drone, mesh.ClassMessage, &record{kind: kindReceipt, Entry: Entry{ID: id}}, receiptDelay)
+	e.sendRecord(drone, mesh.ClassDeferred, &record{kind: kindReceipt, Entry: Entry{ID: id}}, receiptDelay)
 }
 
 func (e *Endpoint) selectIntake(r *record) *intake {
@@ -104,7 +104,7 @@ func (e *Endpoint) HandleDatagram(origin mesh.Peer, payload []byte) {
 			e.handleState(drone, r)
 		case r.kind == kindThirdCopy:
 			e.config.Outbox.HandleThirdCopy(r.ID)
-			e.sendRecord(drone, mesh.ClassMessage, r, receiptDelay)
+			e.sendRecord(drone, mesh.ClassDeferred, r, receiptDelay)
 		default:
 			return false
 		}

@@ -196,6 +196,9 @@ func (e *Endpoint) sendPublication(p *publication, best mesh.NodeID) (sizeBytes 
 			e.sendRecord(link.Peer.ID, selectClass(&query.Entry), &query, 0)
 		}
 	}
+	if p.priority != PriorityOrdinary && !p.isConfirmed && p.attemptCount == 0 {
+		network.PostponeHandover(2 * timeout) // later attempts may need another drone
+	}
 	p.drone, p.lackingDrone = best, 0
 	e.scheduleAttempt(p, timeout)
 	p.attemptCount++

@@ -20,6 +20,9 @@ const (
 	settleDelay = 1500 * time.Millisecond
 	// collectionTimeout ends the collection on a drone that has missed the root's flood.
 	collectionTimeout = 16 * time.Second
+	// On a contended channel, these three grow by the given multiples of the hop delay. The next level of the tree reports
+	// three delays later than the previous, and a tree has up to about 24 levels.
+	reportHopCount, settleHopCount, collectionHopCount = 1, 6, 144
 	// A link with more than maxFloodBacklogBytes queued gets no flood of states. Repair then covers them at its own pace.
 	maxFloodBacklogBytes = 4 * maxBacklogBytes
 )
@@ -68,12 +71,16 @@ func (l *Log) endCollection(e *entry) {
 }
 
 func (l *Log) endDueCollections() {
-	now := l.environment.Clock.Now()
+	if l.collecting.Len() == 0 {
+		return
+	}
+	now, hopDelay := l.environment.Clock.Now(), l.getHopDelay()
+	timeout := collectionTimeout + collectionHopCount*hopDelay
 	for _, e := range l.collecting.All() {
 		switch age := now - e.arrivedAt; {
-		case e.isDeleted || age >= collectionTimeout:
+		case e.isDeleted || age >= timeout:
 			l.endCollection(e)
-		case e.parent.IsHandheld() && (now-e.changedAt >= settleDelay || age >= collectionTimeout/2):
+		case e.parent.IsHandheld() && (now-e.changedAt >= settleDelay+settleHopCount*hopDelay || age >= timeout/2):
 			l.endCollection(e)
 			l.floodState(e.ID, nil, flagFlooded)
 		}
@@ -170,7 +177,7 @@ func (l *Log) queueReport(id ID) {
 		destination = e.parent
 	}
 	l.reports.Set(id, destination)
-	l.timers.ScheduleWithin(&l.reportTimer, reportInterval)
+	l.scheduleReports()
 }
 
 // floodState arranges that the neighbors other than covered learn the state of the entry id.
@@ -181,7 +188,13 @@ func (l *Log) floodState(id ID, covered []mesh.NodeID, flags recordFlags) {
 		l.floods.Set(id, flood)
 	}
 	flood.covered, flood.flags = append(flood.covered, covered...), flood.flags|flags
-	l.timers.ScheduleWithin(&l.reportTimer, reportInterval)
+	l.scheduleReports()
+}
+
+func (l *Log) scheduleReports() {
+	if !l.reportTimer.IsScheduled() {
+		l.timers.ScheduleAfter(&l.reportTimer, reportInterval+reportHopCount*l.getHopDelay())
+	}
 }
 
 func (l *Log) sendReports() {

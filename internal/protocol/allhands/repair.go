@@ -62,6 +62,7 @@ func (l *Log) newSyncer() *setsync.Syncer {
 			l.saveOutdated()
 			return l.items.Set
 		},
+		GetPathDelay: func(mesh.NodeID) time.Duration { return 2 * l.getHopDelay() },
 		IsBusy: func(peer mesh.NodeID) bool {
 			return l.network.GetBacklog(peer, mesh.ClassRepair) >= maxBacklogBytes+maxBatchBytes
 		},
@@ -193,7 +194,7 @@ func (l *Log) requestIfMissing(holder mesh.NodeID, id ID, isDurable bool) {
 
 func (l *Log) extendSupplier(holder mesh.NodeID) {
 	if holder == l.supplier {
-		l.supplierUntil = l.environment.Clock.Now() + supplierTimeout
+		l.supplierUntil = l.environment.Clock.Now() + supplierTimeout + 2*l.getHopDelay()
 	}
 }
 

@@ -12,6 +12,9 @@ import (
 // thirdCopyDelay spares the entries that are delivered soon. A mayday does not wait for it.
 const thirdCopyDelay = time.Second
 
+// thirdCopyHopCount is about the number of batches that the question, the answer and the echo wait for.
+const thirdCopyHopCount = 10
+
 // thirdCopyQuery is the state of those steps for one entry.
 type thirdCopyQuery struct {
 	partner   mesh.NodeID // that the confirmation named
@@ -38,7 +41,7 @@ func (l *Log) sendThirdCopyQueries() {
 		} else if now >= query.dueAt && l.network.IsReachable(id.Sender.ID) {
 			if distant := l.findDistantDrone(query.partner); distant != 0 {
 				l.sendRecord(distant, mesh.ClassMessage, &record{kind: kindThirdCopy, Entry: Entry{ID: id}})
-				query.dueAt = now + l.environment.ComputeBackoff(minRetryInterval, query.sentCount, maxPollInterval)
+				query.dueAt = now + l.environment.ComputeBackoff(minRetryInterval+thirdCopyHopCount*l.getHopDelay(), query.sentCount, maxPollInterval)
 				query.sentCount++
 			}
 		}

@@ -35,6 +35,8 @@ type Config struct {
 	OnEqual func(peer mesh.NodeID, scope string)
 	// Timeout is the wait for the answer to a request. It doubles with each retransmission.
 	Timeout time.Duration
+	// GetPathDelay is optional. It returns the part of a round trip to peer that the links' batches add to Timeout now.
+	GetPathDelay func(peer mesh.NodeID) time.Duration
 }
 
 type sessionKey struct {
@@ -116,7 +118,11 @@ func (s *Syncer) sendIfDue(key sessionKey, current *session) {
 	case err != nil:
 		s.finish(key, err)
 	default:
-		current.dueTime = now + environment.ComputeBackoff(s.config.Timeout, current.attemptCount, mesh.Never)
+		timeout := s.config.Timeout
+		if s.config.GetPathDelay != nil {
+			timeout += s.config.GetPathDelay(key.peer)
+		}
+		current.dueTime = now + environment.ComputeBackoff(timeout, current.attemptCount, mesh.Never)
 		current.attemptCount++
 		environment.WakeBy(current.dueTime)
 		s.send(key.peer, request)
