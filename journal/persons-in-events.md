@@ -27,6 +27,7 @@ A handheld outside the team and the posts gets no positions, and sees two until 
 
 - A cancellation ends all earlier maydays of a run, and two holders can share a run. It now also compares the person.
 - The tracker sent one position for all open incidents of an address. It now selects those of the present holder.
+- A mayday without a position took the latest position report of its callsign. It now takes none if a pairing shows a second holder.
 - TAK had one emergency for each address, so it would have shown one of the two incidents. Each further person gets a numbered UID.
 
 ## What was removed

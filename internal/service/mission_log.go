@@ -118,6 +118,11 @@ func (l *MissionLog) IdentifyAuthor(ctx context.Context, phone string) (event.Ev
 	return readOnLoop(ctx, l.handheld, func() (event.Event, error) { return l.replica.IdentifyAuthor(phone) })
 }
 
+// HasOtherHolder is replica.Replica.HasOtherHolder.
+func (l *MissionLog) HasOtherHolder(ctx context.Context, handheld mesh.NodeID, callsign string, personID uint64) (bool, error) {
+	return readOnLoop(ctx, l.handheld, func() (bool, error) { return l.replica.HasOtherHolder(handheld, callsign, personID) })
+}
+
 // ImportEvents is replica.Replica.Import.
 func (l *MissionLog) ImportEvents(ctx context.Context, records []*event.Record) error {
 	return l.handheld.runUntilDone(ctx, func(done func(error)) { l.replica.Import(records, func() { done(nil) }) })

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/ordered"
 	"github.com/vuhara/swarmnet/internal/base/realtime"
 	"github.com/vuhara/swarmnet/internal/mission/coverage"
@@ -58,6 +59,7 @@ type Handheld interface {
 	ListAddressees(delivery message.Delivery) []string
 	GetRevokedPairingID(callsign string) string
 	IdentifyAuthor(ctx context.Context, phone string) (event.Event, error)
+	HasOtherHolder(ctx context.Context, handheld mesh.NodeID, callsign string, personID uint64) (bool, error)
 	ListPositions(ctx context.Context) ([]service.PositionReport, error)
 	ListOwnPositions(ctx context.Context) ([]service.PositionReport, error)
 

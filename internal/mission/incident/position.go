@@ -91,7 +91,7 @@ func (l *Log) listReportedPositions(ctx context.Context) map[string]service.Posi
 
 // addReportedPosition gives an open mayday or message for which no event has a position the last one that this handheld has
 // heard. That is no part of the fold, and lasts until the sender's position event arrives.
-func (l *Log) addReportedPosition(record *fold.Incident, getReports func() map[string]service.PositionReport) (isAdded bool) {
+func (l *Log) addReportedPosition(ctx context.Context, record *fold.Incident, getReports func() map[string]service.PositionReport) (isAdded bool) {
 	if record.Position != nil || !record.IsOpen() || record.Kind != fold.KindMayday && (record.Kind != fold.KindMessage || !l.handheld.GetContact().IsCommandPost) {
 		return false
 	}
@@ -99,10 +99,21 @@ func (l *Log) addReportedPosition(record *fold.Incident, getReports func() map[s
 	if !isKnown {
 		report, isKnown = getReports()[record.SenderID.String()]
 	}
-	if isKnown {
-		l.setReportedPosition(record, report.Position, time.Now().UTC().Add(-report.Age))
+	if !isKnown || l.mayBeOtherPerson(ctx, record) {
+		return false
 	}
-	return isKnown
+	l.setReportedPosition(record, report.Position, time.Now().UTC().Add(-report.Age))
+	return true
+}
+
+// mayBeOtherPerson reports whether a position report, which names only a callsign, may be from another holder than the sender of record.
+func (l *Log) mayBeOtherPerson(ctx context.Context, record *fold.Incident) bool {
+	phone := record.GetContact(l.handheld.GetRoster()).Phone
+	if phone == "" {
+		return false
+	}
+	hasOtherHolder, err := l.handheld.HasOtherHolder(ctx, record.SenderID, phone, record.PersonID)
+	return hasOtherHolder || err != nil
 }
 
 func (l *Log) setReportedPosition(record *fold.Incident, position *client.Position, fixedAt time.Time) {
@@ -119,7 +130,7 @@ func (r *refold) keepReportedPosition(record, previous *fold.Incident) {
 	if record.Position == nil && previous != nil && previous.IsPositionReported {
 		r.setReportedPosition(record, previous.Position, previous.PositionAt)
 	}
-	r.addReportedPosition(record, func() map[string]service.PositionReport {
+	r.addReportedPosition(r.ctx, record, func() map[string]service.PositionReport {
 		if r.reports == nil {
 			r.reports = r.listReportedPositions(r.ctx)
 		}
@@ -135,7 +146,7 @@ func (l *Log) trackPositions(ctx context.Context) (err error) {
 		if record.SenderID == l.viewpoint.Self {
 			own[record.Address] = append(own[record.Address], record)
 		}
-		if l.addReportedPosition(new(*record), getReports) {
+		if l.addReportedPosition(ctx, new(*record), getReports) {
 			locatedIDs = append(locatedIDs, event.ParseIDs(record.ID)...)
 		}
 	}

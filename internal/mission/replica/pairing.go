@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/identity"
 	"github.com/vuhara/swarmnet/internal/mission/event"
 )
@@ -22,7 +23,7 @@ func (r *Replica) ObservePairings(observer func(*event.Record)) {
 	r.onPairing = observer
 	var pairings []*storedEvent
 	r.enqueue(input{
-		apply: func(t *transaction) { pairings = r.listPairings(t) },
+		apply: func(t *transaction) { pairings = listPairings(t, r.self) },
 		done: func() {
 			for _, stored := range pairings {
 				observer(stored.Record)
@@ -31,9 +32,17 @@ func (r *Replica) ObservePairings(observer func(*event.Record)) {
 	})
 }
 
-func (r *Replica) listPairings(t *transaction) []*storedEvent {
-	template := event.Event{Kind: event.KindPairing, Key: r.self.String()}
-	return slices.DeleteFunc(t.listLinked(template.GetTopic()), func(stored *storedEvent) bool { return stored.GetAuthor() != r.self })
+func listPairings(t *transaction, handheld mesh.NodeID) []*storedEvent {
+	template := event.Event{Kind: event.KindPairing, Key: handheld.String()}
+	return slices.DeleteFunc(t.listLinked(template.GetTopic()), func(stored *storedEvent) bool { return stored.GetAuthor() != handheld })
+}
+
+// HasOtherHolder reports whether handheld has given callsign to a new person other than personID.
+func (r *Replica) HasOtherHolder(handheld mesh.NodeID, callsign string, personID uint64) (bool, error) {
+	t := r.beginTransaction()
+	return slices.ContainsFunc(listPairings(t, handheld), func(pairing *storedEvent) bool {
+		return identity.FoldCallsign(pairing.Phone) == identity.FoldCallsign(callsign) && pairing.PersonID != personID && pairing.PersonID != event.UnidentifiedPerson
+	}), t.err
 }
 
 // IdentifyAuthor returns the Phone, PersonID and Traits that an event of phone would get now.
@@ -56,7 +65,7 @@ func (r *Replica) setPerson(t *transaction, e *event.Event, pairedID uint64) {
 			holderIDs = append(holderIDs, record.PersonID)
 		}
 	}
-	for _, pairing := range r.listPairings(t) {
+	for _, pairing := range listPairings(t, r.self) {
 		if identity.FoldCallsign(pairing.Phone) == identity.FoldCallsign(e.Phone) {
 			holderIDs = append(holderIDs, pairing.PersonID)
 		} else if pairing.Has(event.End) {

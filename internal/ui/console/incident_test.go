@@ -12,6 +12,7 @@ import (
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/mission/event"
 	"github.com/vuhara/swarmnet/internal/mission/fold"
 	"github.com/vuhara/swarmnet/internal/mission/incident"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
@@ -93,6 +94,20 @@ func TestMaydayWithoutAPositionGetsTheLastKnownOneWithItsTime(t *testing.T) {
 		require.Equal(t, &point{X: 70}, record.At)
 		require.Equal(t, fold.PositionSourceLastKnown, record.PositionSource)
 		require.WithinDuration(t, time.Now().Add(-time.Hour), record.PositionAt, time.Minute)
+	}
+}
+
+func TestMaydayGetsNoReportedPositionOfACallsignThatAnotherPersonHolds(t *testing.T) {
+	for personID, expected := range map[uint64]*point{0: {X: 70}, event.UnidentifiedPerson: {X: 70}, 7: nil} {
+		p := newCommandPost(t, false)
+		pairing := event.NewPairing(p.GetRoster().Contacts[1], "Ana", testTime)
+		pairing.PersonID = personID
+		require.NoError(t, p.ImportEvents(t.Context(), []*event.Record{{Event: pairing}}))
+		p.applyChange(func() {
+			p.positions = []service.PositionReport{{Contact: p.GetRoster().GetPhone(mesh.HandheldID(1), "Ana"), Position: getPositionEast(70, 0)}}
+		})
+		p.receiveContent(1, message.Content{ContentType: client.ContentTypeMayday, Body: []byte("{}"), SenderPhone: "Ana"})
+		require.Equal(t, expected, p.listIncidents("")[0].At, "personID %d", personID)
 	}
 }
 

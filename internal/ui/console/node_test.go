@@ -295,6 +295,11 @@ func (p *commandPost) IdentifyAuthor(_ context.Context, phone string) (event.Eve
 	return p.process.replica.IdentifyAuthor(phone)
 }
 
+func (p *commandPost) HasOtherHolder(_ context.Context, handheld mesh.NodeID, callsign string, personID uint64) (bool, error) {
+	defer p.lockState()()
+	return p.process.replica.HasOtherHolder(handheld, callsign, personID)
+}
+
 func (p *commandPost) ImportEvents(ctx context.Context, records []*event.Record) error {
 	_, err := callReplica(ctx, p, func(r *replica.Replica, done func(any, error)) { r.Import(records, func() { done(nil, nil) }) })
 	return err
