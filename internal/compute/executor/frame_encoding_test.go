@@ -93,3 +93,14 @@ func TestPictureOfAQuantizedUploadIsWithinTwoGrayLevels(t *testing.T) {
 	require.NoError(t, err)
 	require.InDeltaSlice(t, expected.Pix, actual.Pix, 2)
 }
+
+// The release with store format 4 prepared format-4-upload.rows from the same file.
+func TestUploadOfAnEarlierReleaseStillRuns(t *testing.T) {
+	picture := image.NewGray(image.Rect(0, 0, 96, 96))
+	draw.Draw(picture, picture.Rect, loadPersonPicture(t), image.Pt(272, 208), draw.Src)
+	expected := scanFile(t, KindPerson, encodePicture(t, "tiff", convertToCounts(picture)))
+	require.NotEmpty(t, expected.Detections)
+	actual, err := detectors[KindPerson].Scan(t.Context(), readTestFile(t, "format-4-upload.rows"), 1)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}
