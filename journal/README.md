@@ -38,6 +38,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Whole files, and rainbow palettes](image-formats.md)
 - [Telling thermal images from photos](modality.md)
 - [Uploading rows instead of files](row-stream.md)
+- [Uploading only what the detector sees](quantized-upload.md)
 - [Keeping a bad image from harming anything else](scan-isolation.md)
 - [Sensor counts, and where a person is](ground-position.md)
 - [External job kinds: limits without a sandbox](external-commands.md)
