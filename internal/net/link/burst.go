@@ -15,13 +15,17 @@ const (
 	bulkWindowBytes, batchWindowBytes, urgentWindowBytes = 160 << 10, 96 << 10, 160 << 10
 	// maxVoiceCount bounds the segments in flight in laneVoice, in which each costs a frame.
 	maxVoiceCount = 3
+	// maxVoiceBytes leaves room for the headers of the frames and for an acknowledgement.
+	maxVoiceBytes = maxSegmentBytes - 100
 	// A batch leaves before its hold has passed once its datagrams have together waited for holdsPerFrame holds, or
 	// once it has fullBatchBytes. That one also takes a faster lane, so the nodes with a backlog get the channel first.
 	holdsPerFrame, fullBatchBytes = 6, 12 << 10
 	// fullBurstBytes end the hold of bulk.
 	fullBurstBytes = 48 << 10
-	// The acknowledgement delays of a shared channel without load. Up to promptAckDelay, an acknowledgement takes a fast lane.
-	urgentAckDelay, promptAckDelay, minBatchAckDelay = 10 * time.Millisecond, 30 * time.Millisecond, 40 * time.Millisecond
+	// The acknowledgement delays of a shared channel without load.
+	minUrgentAckDelay, minBulkAckDelay, minBatchAckDelay = 10 * time.Millisecond, 30 * time.Millisecond, 110 * time.Millisecond
+	// promptAckDelay is the longest delay of an acknowledgement that takes a fast lane. It covers all but those of batches.
+	promptAckDelay = 100 * time.Millisecond
 	// backgroundTurn is the number of segments in laneBulk of which ClassBackground gets one against ClassBulk.
 	backgroundTurn = int(1 / backgroundWeight)
 )
@@ -59,12 +63,14 @@ type burstTransport struct {
 	bulkHeldTime            time.Duration
 	bulkSegmentCount        int
 
-	ackTime     time.Duration // when the latest acknowledgement arrived
-	delays      [laneCount]delayEstimator
-	segmentLoss float64
-	isOffered   bool // the datagrams, in the present series of probes
-	meter       burstMeter
-	third       thirdPath
+	ackTime      time.Duration // when the latest acknowledgement arrived
+	delays       [laneCount]delayEstimator
+	segmentLoss  float64
+	isOffered    bool          // the datagrams, in the present series of probes
+	trainingTime time.Duration // of the next call of trainRates
+	isTrained    [radio.RoleCount]bool
+	meter        burstMeter
+	third        thirdPath
 }
 
 func newBurstTransport(n *Neighbor) *burstTransport {
@@ -138,14 +144,26 @@ func (b *burstTransport) selectLane(promptLane lane) lane {
 	return laneBatch
 }
 
-// sendUrgent sends ClassUrgent, and fills the rest of its last packet with held datagrams.
+func (b *burstTransport) getUrgentAckDelay(selected lane) time.Duration {
+	return max(minUrgentAckDelay, b.getContention(selected).getWait(b.policy.urgentAckDelay))
+}
+
+func (b *burstTransport) getBulkAckDelay(selected lane) time.Duration {
+	return max(minBulkAckDelay, b.getContention(selected).getWait(b.policy.bulkAckDelay))
+}
+
+// sendUrgent sends ClassUrgent. The held datagrams share its frame, and so need none of their own.
 func (b *burstTransport) sendUrgent() {
 	s, q := &b.session.sender, &b.queues[mesh.ClassUrgent]
-	selected := laneVoice
-	if q.backlogBytes+q.length*frameHeaderBytes > maxSegmentBytes || s.lanes[laneVoice].segmentCount+s.lanes[laneThirdVoice].segmentCount >= maxVoiceCount {
-		selected = laneFast
-	} else if q.head != nil && b.prefersThird(0) {
+	if q.head == nil {
+		return
+	}
+	urgentBytes, selected := q.backlogBytes+q.length*frameHeaderBytes, laneFast
+	hasRoom := urgentBytes <= maxVoiceBytes && s.lanes[laneVoice].segmentCount+s.lanes[laneThirdVoice].segmentCount < maxVoiceCount
+	if hasRoom && b.prefersThird(0) {
 		selected = laneThirdVoice
+	} else if hasRoom && urgentBytes+b.getMessageBacklog()+b.GetBacklog(mesh.ClassControl) <= maxVoiceBytes {
+		selected = laneVoice
 	}
 	for q.head != nil && s.canAddSegment(mesh.ClassUrgent) && s.lanes[laneFast].airBytes < urgentWindowBytes {
 		content := s.addSegment(mesh.ClassUrgent, b.local.now)
@@ -153,7 +171,10 @@ func (b *burstTransport) sendUrgent() {
 		if q.head == nil {
 			b.fillBatchSegment(content)
 		}
-		b.sendOnLane(content, selected, urgentAckDelay)
+		b.sendOnLane(content, selected, b.getUrgentAckDelay(selected))
+	}
+	if selected == laneFast && b.canSendBatch() {
+		b.flushBatch(laneFast)
 	}
 }
 
@@ -190,44 +211,53 @@ func (b *burstTransport) getBatchTime() time.Duration {
 	return dueTime
 }
 
+func (b *burstTransport) getBatchBytesInFlight() int {
+	return b.session.sender.lanes[laneBatch].airBytes + b.session.sender.lanes[laneFast].airBytes
+}
+
+// canSendBatch leaves laneBatch a window of its own, so that a standing queue of ClassUrgent excludes no other class.
+func (b *burstTransport) canSendBatch() bool {
+	s := &b.session.sender
+	return b.hasBatch() && s.canAddSegment(mesh.ClassMessage) && (b.getBatchBytesInFlight() < batchWindowBytes || s.lanes[laneBatch].airBytes < fullBatchBytes)
+}
+
 // sendBatch sends the held datagrams if they are due, and otherwise returns when they are.
 func (b *burstTransport) sendBatch() time.Duration {
-	s, now := &b.session.sender, b.local.now
-	getInFlightBytes := func() int { return s.lanes[laneBatch].airBytes + s.lanes[laneFast].airBytes }
-	canSend := func() bool {
-		// The second condition keeps a standing queue of ClassUrgent from excluding the batches.
-		return b.hasBatch() && s.canAddSegment(mesh.ClassMessage) && (getInFlightBytes() < batchWindowBytes || s.lanes[laneBatch].airBytes < fullBatchBytes)
-	}
-	if !canSend() {
+	if !b.canSendBatch() {
 		return mesh.Never
 	}
-	if dueTime := b.getBatchTime(); now < dueTime {
+	if dueTime := b.getBatchTime(); b.local.now < dueTime {
 		return dueTime
 	}
-	selected := b.selectLane(laneFast)
 	if b.getMessageBacklog() >= fullBatchBytes {
-		selected = laneFast
+		b.flushBatch(laneFast)
+	} else {
+		b.flushBatch(b.selectLane(laneFast))
 	}
-	if getInFlightBytes() >= batchWindowBytes {
-		selected = laneBatch
-	}
+	return mesh.Never
+}
+
+func (b *burstTransport) flushBatch(selected lane) {
+	s, now := &b.session.sender, b.local.now
 	ackDelay := max(minBatchAckDelay, b.radio.contention.getWait(b.policy.ackDelay))
-	for canSend() {
+	for b.canSendBatch() {
+		if b.getBatchBytesInFlight() >= batchWindowBytes {
+			selected = laneBatch
+		}
 		class := mesh.ClassMessage
 		if !b.hasDatagramFor(class) {
 			class = mesh.ClassControl
 		}
 		content := s.addSegment(class, now)
 		b.fillBatchSegment(content)
-		if getInFlightBytes() > batchWindowBytes/2 {
-			ackDelay = urgentAckDelay
+		if b.getBatchBytesInFlight() > batchWindowBytes/2 {
+			ackDelay = b.getUrgentAckDelay(selected)
 		}
 		b.sendOnLane(content, selected, ackDelay)
 	}
 	if b.session.receiver.isAckPending { // it did not fit, and still shares the frame
 		b.sendBarePacket(0, selected)
 	}
-	return mesh.Never
 }
 
 // sendBulk sends a burst if one is due, and otherwise returns when it is.
@@ -250,7 +280,7 @@ func (b *burstTransport) sendBulk() time.Duration {
 		if b.queues[class].head == nil || b.queues[mesh.ClassBackground].head != nil && b.bulkSegmentCount%backgroundTurn == 0 {
 			class = mesh.ClassBackground
 		}
-		content, ackDelay := s.addSegment(class, now), promptAckDelay
+		content, ackDelay := s.addSegment(class, now), b.getBulkAckDelay(selected)
 		s.fillSegment(content, &b.queues[class])
 		// A flow that fills its window needs an acknowledgement for each half of it.
 		inFlight.unrequestedBytes += content.getAirBytes()

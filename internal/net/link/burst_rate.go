@@ -95,6 +95,9 @@ func (b *burstTransport) recordArrival(packet *radio.Packet, _ uint16) {
 	if widthMHz := b.local.widthsMHz[packet.Role]; packet.HasSignal && widthMHz >= baseWidthMHz {
 		b.getMeter(b.third.getAnswerLane()).recordSignal(packet.SignalDBm, widthMHz)
 	}
+	if b.local.now >= b.trainingTime {
+		b.trainRates()
+	}
 	if b.silentProbeCount > 0 { // the datagrams that awaited an answer may leave
 		b.serveBy(b.local.now)
 	}
@@ -119,7 +122,7 @@ func (b *burstTransport) describeLink(_ time.Duration, description *mesh.Link) {
 	description.HasBulkRadio = b.selectBulkLane().isThird()
 	description.RadioBytesPerSecond = rate // a channel carries one link at a time
 	description.RoundTrip, description.QueueDelay, description.Hold = b.getMeanDelay(laneVoice), hold+wait, hold
-	description.Timeout = timeoutAttemptCount*b.getLaneTimeout(laneVoice) + urgentAckDelay + hold + 2*b.getSpike()
+	description.Timeout = timeoutAttemptCount*b.getLaneTimeout(laneVoice) + b.getUrgentAckDelay(laneVoice) + hold + 2*b.getSpike()
 	description.IsBusy = wait > busyQueueDelay || b.lag > busyDelay || b.stall > maxSpike
 	// Broadcasts collide, so missed beacons are no evidence.
 	description.IsSuspect = b.isStalled()

@@ -99,7 +99,7 @@ func (b *burstTransport) updateLanes(arrivedNumbers *[laneCount]uint32) {
 		l := &s.lanes[index]
 		l.segmentCount, l.airBytes, l.last = 0, 0, nil
 		if arrivedNumbers[index] != 0 {
-			l.restartTime, l.backoffCount = b.local.now+promptAckDelay, 0
+			l.restartTime, l.backoffCount = b.local.now+b.getBulkAckDelay(lane(index)), 0
 		}
 	}
 	for _, sent := range s.window {

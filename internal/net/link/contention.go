@@ -21,7 +21,7 @@ type wait struct {
 }
 
 // holdPolicy says how long the links of one interface wait so that datagrams and acknowledgements share frames.
-type holdPolicy struct{ hold, bulkHold, deferral, ackDelay wait }
+type holdPolicy struct{ hold, bulkHold, deferral, ackDelay, urgentAckDelay, bulkAckDelay wait }
 
 // holdPolicies is indexed by Interface. A late acknowledgement delays the detection of a blocked mesh link. A handheld
 // has no other route, and so little traffic that only a long wait lets its acknowledgements share a frame.
@@ -29,10 +29,12 @@ var holdPolicies = [interfaceCount]holdPolicy{
 	InterfaceMesh: {
 		hold: wait{0.15, 0.65, 250 * time.Millisecond}, bulkHold: wait{0.15, 0.65, 20 * time.Millisecond},
 		deferral: wait{0.05, 0.35, time.Second}, ackDelay: wait{0.05, 0.65, 400 * time.Millisecond},
+		urgentAckDelay: wait{0.15, 0.4, 60 * time.Millisecond}, bulkAckDelay: wait{0.15, 0.4, 100 * time.Millisecond},
 	},
 	InterfaceAccess: {
 		hold: wait{0.05, 0.35, 60 * time.Millisecond}, bulkHold: wait{0.05, 0.35, 20 * time.Millisecond},
 		deferral: wait{0.02, 0.1, 500 * time.Millisecond}, ackDelay: wait{0.02, 0.1, 800 * time.Millisecond},
+		urgentAckDelay: wait{0.05, 0.35, 100 * time.Millisecond}, bulkAckDelay: wait{0.05, 0.35, 100 * time.Millisecond},
 	},
 }
 
