@@ -63,14 +63,12 @@ type burstTransport struct {
 	bulkHeldTime            time.Duration
 	bulkSegmentCount        int
 
-	ackTime      time.Duration // when the latest acknowledgement arrived
-	delays       [laneCount]delayEstimator
-	segmentLoss  float64
-	isOffered    bool          // the datagrams, in the present series of probes
-	trainingTime time.Duration // of the next call of trainRates
-	isTrained    [radio.RoleCount]bool
-	meter        burstMeter
-	third        thirdPath
+	ackTime     time.Duration // when the latest acknowledgement arrived
+	delays      [laneCount]delayEstimator
+	segmentLoss float64
+	isOffered   bool // the datagrams, in the present series of probes
+	meter       burstMeter
+	third       thirdPath
 }
 
 func newBurstTransport(n *Neighbor) *burstTransport {

@@ -95,9 +95,6 @@ func (b *burstTransport) recordArrival(packet *radio.Packet, _ uint16) {
 	if widthMHz := b.local.widthsMHz[packet.Role]; packet.HasSignal && widthMHz >= baseWidthMHz {
 		b.getMeter(b.third.getAnswerLane()).recordSignal(packet.SignalDBm, widthMHz)
 	}
-	if b.local.now >= b.trainingTime {
-		b.trainRates()
-	}
 	if b.silentProbeCount > 0 { // the datagrams that awaited an answer may leave
 		b.serveBy(b.local.now)
 	}
