@@ -19,7 +19,9 @@ const (
 	maxVoiceBytes = maxSegmentBytes - 100
 	// A batch leaves before its hold has passed once its datagrams have together waited for holdsPerFrame holds, or
 	// once it has fullBatchBytes. That one also takes a faster lane, so the nodes with a backlog get the channel first.
-	holdsPerFrame, fullBatchBytes = 6, 12 << 10
+	holdsPerFrame, fullBatchBytes = 12, 12 << 10
+	// starvedDelay is the round trip of a radio's batches from which some take a faster lane.
+	starvedDelay = 100 * time.Millisecond
 	// fullBurstBytes end the hold of bulk.
 	fullBurstBytes = 48 << 10
 	// The acknowledgement delays of a shared channel without load.
@@ -38,19 +40,25 @@ const (
 	laneFast              // several urgent packets, and batches that cannot wait
 	laneBatch
 	laneBulk
-	laneThirdVoice // laneVoice on the third radio
-	laneThirdBulk
-	laneCount
+	laneThird // added to one of the above, it selects the same queue of the third radio
+
+	laneThirdVoice, laneThirdBulk, laneCount = laneThird + laneVoice, laneThird + laneBulk, 2 * laneThird
 )
 
-var laneCategories = [laneCount]radio.Category{
-	laneVoice: radio.CategoryVoice, laneFast: radio.CategoryVideo, laneBatch: radio.CategoryBestEffort, laneBulk: radio.CategoryBackground,
-	laneThirdVoice: radio.CategoryVoice, laneThirdBulk: radio.CategoryBackground,
+func (l lane) isThird() bool { return l >= laneThird }
+
+func (l lane) isBulk() bool { return l%laneThird == laneBulk }
+
+func (l lane) getCategory() radio.Category {
+	return [...]radio.Category{
+		laneVoice: radio.CategoryVoice, laneFast: radio.CategoryVideo, laneBatch: radio.CategoryBestEffort, laneBulk: radio.CategoryBackground,
+	}[l%laneThird]
 }
 
-func (l lane) isThird() bool { return l >= laneThirdVoice }
-
-func (l lane) isBulk() bool { return l == laneBulk || l == laneThirdBulk }
+// getBytesInFlight sums l on both radios.
+func (b *burstTransport) getBytesInFlight(l lane) int {
+	return b.session.sender.lanes[l].airBytes + b.session.sender.lanes[laneThird+l].airBytes
+}
 
 // burstTransport is the transport of a link on a shared channel.
 type burstTransport struct {
@@ -72,7 +80,10 @@ type burstTransport struct {
 }
 
 func newBurstTransport(n *Neighbor) *burstTransport {
-	return &burstTransport{Neighbor: n, policy: &holdPolicies[n.radio.kind], deferredTime: mesh.Never}
+	return &burstTransport{
+		Neighbor: n, policy: &holdPolicies[n.radio.kind], deferredTime: mesh.Never,
+		third: thirdPath{batchMargin: n.local.environment.Random.Float64() * maxBatchMargin},
+	}
 }
 
 func (b *burstTransport) recordDatagram(class mesh.Class) {
@@ -126,20 +137,16 @@ func (b *burstTransport) transmitPackets() time.Duration {
 	}
 	dueTime = min(dueTime, b.runTimers())
 	if r.isAckPending && b.local.now >= r.ackTime {
-		b.sendBarePacket(0, b.selectLane(b.third.getAnswerLane()))
+		selected := b.third.getAnswerLane()
+		if !r.isAckPrompt {
+			selected = b.selectBatchRadio() + laneBatch
+		}
+		b.sendBarePacket(0, selected)
 	}
 	if r.isAckPending {
 		dueTime = min(dueTime, r.ackTime)
 	}
 	return dueTime
-}
-
-// selectLane returns promptLane if the neighbor awaits a prompt acknowledgement, and otherwise laneBatch.
-func (b *burstTransport) selectLane(promptLane lane) lane {
-	if r := &b.session.receiver; r.isAckPending && r.isAckPrompt {
-		return promptLane
-	}
-	return laneBatch
 }
 
 func (b *burstTransport) getUrgentAckDelay(selected lane) time.Duration {
@@ -156,14 +163,19 @@ func (b *burstTransport) sendUrgent() {
 	if q.head == nil {
 		return
 	}
-	urgentBytes, selected := q.backlogBytes+q.length*frameHeaderBytes, laneFast
-	hasRoom := urgentBytes <= maxVoiceBytes && s.lanes[laneVoice].segmentCount+s.lanes[laneThirdVoice].segmentCount < maxVoiceCount
-	if hasRoom && b.prefersThird(0) {
-		selected = laneThirdVoice
-	} else if hasRoom && urgentBytes+b.getMessageBacklog()+b.GetBacklog(mesh.ClassControl) <= maxVoiceBytes {
-		selected = laneVoice
+	selected, byteCount := laneFast, q.backlogBytes+q.length*frameHeaderBytes
+	if b.prefersThird(0) {
+		selected += laneThird
 	}
-	for q.head != nil && s.canAddSegment(mesh.ClassUrgent) && s.lanes[laneFast].airBytes < urgentWindowBytes {
+	// On another radio than theirs, the held datagrams only fill the last packet.
+	isBatchRadio := selected.isThird() == b.selectBatchRadio().isThird()
+	if isBatchRadio {
+		byteCount += b.getMessageBacklog() + b.GetBacklog(mesh.ClassControl)
+	}
+	if byteCount <= maxVoiceBytes && s.lanes[laneVoice].segmentCount+s.lanes[laneThirdVoice].segmentCount < maxVoiceCount {
+		selected, isBatchRadio = selected-laneFast+laneVoice, false
+	}
+	for q.head != nil && s.canAddSegment(mesh.ClassUrgent) && b.getBytesInFlight(laneFast) < urgentWindowBytes {
 		content := s.addSegment(mesh.ClassUrgent, b.local.now)
 		s.fillSegment(content, q)
 		if q.head == nil {
@@ -171,8 +183,8 @@ func (b *burstTransport) sendUrgent() {
 		}
 		b.sendOnLane(content, selected, b.getUrgentAckDelay(selected))
 	}
-	if selected == laneFast && b.canSendBatch() {
-		b.flushBatch(laneFast)
+	if isBatchRadio && b.canSendBatch() {
+		b.flushBatch(selected)
 	}
 }
 
@@ -210,13 +222,13 @@ func (b *burstTransport) getBatchTime() time.Duration {
 }
 
 func (b *burstTransport) getBatchBytesInFlight() int {
-	return b.session.sender.lanes[laneBatch].airBytes + b.session.sender.lanes[laneFast].airBytes
+	return b.getBytesInFlight(laneBatch) + b.getBytesInFlight(laneFast)
 }
 
 // canSendBatch leaves laneBatch a window of its own, so that a standing queue of ClassUrgent excludes no other class.
 func (b *burstTransport) canSendBatch() bool {
 	s := &b.session.sender
-	return b.hasBatch() && s.canAddSegment(mesh.ClassMessage) && (b.getBatchBytesInFlight() < batchWindowBytes || s.lanes[laneBatch].airBytes < fullBatchBytes)
+	return b.hasBatch() && s.canAddSegment(mesh.ClassMessage) && (b.getBatchBytesInFlight() < batchWindowBytes || b.getBytesInFlight(laneBatch) < fullBatchBytes)
 }
 
 // sendBatch sends the held datagrams if they are due, and otherwise returns when they are.
@@ -227,12 +239,24 @@ func (b *burstTransport) sendBatch() time.Duration {
 	if dueTime := b.getBatchTime(); b.local.now < dueTime {
 		return dueTime
 	}
-	if b.getMessageBacklog() >= fullBatchBytes {
-		b.flushBatch(laneFast)
+	if b.hasRoomOnThird() {
+		b.discoverThird()
+	}
+	first, r := b.selectBatchRadio(), &b.session.receiver
+	if b.getMessageBacklog() >= fullBatchBytes || r.isAckPending && r.isAckPrompt || b.isStarved(first+laneBatch) {
+		b.flushBatch(first + laneFast)
 	} else {
-		b.flushBatch(b.selectLane(laneFast))
+		b.flushBatch(first + laneBatch)
 	}
 	return mesh.Never
+}
+
+// isStarved selects batches for laneFast with a chance that grows with the delay of batchLane. A drone in the middle of the swarm
+// senses senders that do not sense each other, and would rarely find the channel idle for a wide window.
+func (b *burstTransport) isStarved(batchLane lane) bool {
+	const maxShare = 0.9 // the rest measures the delay
+	share := float64(b.radio.delays[batchLane].mean-starvedDelay) / float64(starvedDelay)
+	return share > 0 && b.local.environment.Random.Float64() < min(share, maxShare)
 }
 
 func (b *burstTransport) flushBatch(selected lane) {
@@ -240,7 +264,7 @@ func (b *burstTransport) flushBatch(selected lane) {
 	ackDelay := max(minBatchAckDelay, b.radio.contention.getWait(b.policy.ackDelay))
 	for b.canSendBatch() {
 		if b.getBatchBytesInFlight() >= batchWindowBytes {
-			selected = laneBatch
+			selected = b.selectBatchRadio() + laneBatch
 		}
 		class := mesh.ClassMessage
 		if !b.hasDatagramFor(class) {
@@ -266,13 +290,12 @@ func (b *burstTransport) sendBulk() time.Duration {
 	}
 	b.discoverThird()
 	selected := b.selectBulkLane()
-	getInFlightBytes := func() int { return s.lanes[laneBulk].airBytes + s.lanes[laneThirdBulk].airBytes }
 	inFlight, windowBytes := &s.lanes[selected], b.getBulkWindowBytes(selected)
 	backlogBytes := b.GetBacklog(mesh.ClassBulk) + b.GetBacklog(mesh.ClassBackground)
 	if dueTime := b.bulkHeldTime + b.getContention(selected).getWait(b.policy.bulkHold); now < dueTime && backlogBytes < fullBurstBytes {
 		return dueTime
 	}
-	for (b.hasBulk() || b.hasSmallBackground()) && getInFlightBytes() < windowBytes && s.canAddSegment(mesh.ClassBulk) {
+	for (b.hasBulk() || b.hasSmallBackground()) && b.getBytesInFlight(laneBulk) < windowBytes && s.canAddSegment(mesh.ClassBulk) {
 		class := mesh.ClassBulk
 		b.bulkSegmentCount++
 		if b.queues[class].head == nil || b.queues[mesh.ClassBackground].head != nil && b.bulkSegmentCount%backgroundTurn == 0 {
@@ -282,7 +305,7 @@ func (b *burstTransport) sendBulk() time.Duration {
 		s.fillSegment(content, &b.queues[class])
 		// A flow that fills its window needs an acknowledgement for each half of it.
 		inFlight.unrequestedBytes += content.getAirBytes()
-		if sentBytes := getInFlightBytes() + content.getAirBytes(); inFlight.unrequestedBytes > windowBytes/2 && sentBytes+b.GetBacklog(class) > windowBytes {
+		if sentBytes := b.getBytesInFlight(laneBulk) + content.getAirBytes(); inFlight.unrequestedBytes > windowBytes/2 && sentBytes+b.GetBacklog(class) > windowBytes {
 			inFlight.unrequestedBytes, ackDelay = 0, 0
 		}
 		b.sendOnLane(content, selected, ackDelay)
@@ -308,7 +331,7 @@ func (b *burstTransport) sendOnLane(content *segment, selected lane, ackDelay ti
 func (b *burstTransport) sendContent(content *segment) {
 	// An acknowledgement would wait behind the whole burst.
 	packet, flags := b.beginPacket(0, content, !content.lane.isBulk())
-	marking := radio.Marking{Category: laneCategories[content.lane], Kind: radio.GetKind(content.class), ControlBytes: content.controlBytes}
+	marking := radio.Marking{Category: content.lane.getCategory(), Kind: radio.GetKind(content.class), ControlBytes: content.controlBytes}
 	b.sealAndSend(packet, flags, content, b.getAddress(content.lane), marking)
 }
 
@@ -318,7 +341,7 @@ func (b *burstTransport) sendBarePacket(flags byte, selected lane) {
 }
 
 func (b *burstTransport) sendBarePacketTo(address radio.Address, flags byte, selected lane) {
-	marking := radio.Marking{Category: laneCategories[selected], Kind: radio.KindAcknowledgement}
+	marking := radio.Marking{Category: selected.getCategory(), Kind: radio.KindAcknowledgement}
 	// A broadcast is often lost, and must leave room for its header.
 	packet, flags := b.beginPacket(flags, nil, address == b.getAddress(selected))
 	b.sealAndSend(packet, flags, nil, address, marking)

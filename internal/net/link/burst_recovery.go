@@ -19,14 +19,14 @@ const (
 	// radio would repeat a unicast eight times, and take the failures for a reason to lower its rate.
 	burstStallCount = 2
 	// stalledProbeInterval bounds the time until a link that has returned is used again.
-	stalledProbeInterval = 120 * time.Millisecond
+	stalledProbeInterval = 150 * time.Millisecond
 	// resumeCallDuration is for how long a broken mesh link is called. It exceeds most blockages.
 	resumeCallDuration = 3 * time.Second
 )
 
 // breakProbeCounts holds, by Interface, the unanswered probes that break a link. Those on access outlast a change of
 // channel. A stalled mesh link has given its datagrams to other routes, so it can wait for a short blockage to end.
-var breakProbeCounts = [interfaceCount]int{InterfaceMesh: burstStallCount + 8, InterfaceAccess: burstStallCount + 3}
+var breakProbeCounts = [interfaceCount]int{InterfaceMesh: burstStallCount + 7, InterfaceAccess: burstStallCount + 3}
 
 // laneState describes the segments that are in flight in one lane.
 type laneState struct {

@@ -13,6 +13,9 @@ const (
 	thirdCallInterval = time.Second
 	// bulkBusyMargin is the busy share by which the third channel must exceed the mesh channel before bulk returns there.
 	bulkBusyMargin = 0.25
+	// Batches take the third radio while the mesh channel is busier than minSpillShare and than the third, and the third is
+	// less busy than maxSpillShare, which leaves room for bulk. Each link adds a random margin, so they move one by one.
+	minSpillShare, maxSpillShare, maxBatchMargin = 0.2, 0.45, 0.2
 )
 
 // thirdPath is the state of a link's third radio.
@@ -23,6 +26,7 @@ type thirdPath struct {
 	isAnswerDue bool
 	isCalled    bool // by a probe on the third radio that awaits its answer there
 	isProbed    bool // and not heard since
+	batchMargin float64
 	callTime    time.Duration
 	meter       burstMeter
 }
@@ -68,6 +72,19 @@ func (b *burstTransport) prefersThird(margin float64) bool {
 	return b.third.isUsable && b.local.thirdContention.busyShare < b.radio.contention.busyShare+margin
 }
 
+func (b *burstTransport) hasRoomOnThird() bool {
+	meshShare, thirdShare := b.radio.contention.busyShare, b.local.thirdContention.busyShare+b.third.batchMargin
+	return meshShare > minSpillShare+b.third.batchMargin && thirdShare < min(meshShare+maxBatchMargin/2, maxSpillShare)
+}
+
+// selectBatchRadio returns the first lane of the radio that carries batches.
+func (b *burstTransport) selectBatchRadio() lane {
+	if b.third.isUsable && b.hasRoomOnThird() {
+		return laneThird
+	}
+	return 0
+}
+
 func (b *burstTransport) selectBulkLane() lane {
 	if b.prefersThird(bulkBusyMargin) {
 		return laneThirdBulk
@@ -91,20 +108,20 @@ func (b *burstTransport) abandonThird() {
 	b.local.countEvent("link_third_fallbacks")
 	b.third.isUsable, b.third.isProbed, b.third.callTime = false, false, b.local.now+thirdCallInterval
 	if b.session != nil {
-		next := b.session.packetNumber + 1
-		b.updateLanes(&[laneCount]uint32{laneThirdVoice: next, laneThirdBulk: next})
+		var arrivedNumbers [laneCount]uint32
+		for index := laneThird; index < laneCount; index++ {
+			arrivedNumbers[index] = b.session.packetNumber + 1
+		}
+		b.updateLanes(&arrivedNumbers)
 	}
 }
 
 // getResendLane returns the lane for a segment that was lost in previous.
 func (b *burstTransport) getResendLane(previous lane) lane {
-	switch {
-	case previous.isBulk():
+	if previous.isBulk() {
 		return b.selectBulkLane()
-	case previous == laneThirdVoice:
-		return laneVoice
 	}
-	return previous
+	return previous % laneThird
 }
 
 func (b *burstTransport) getAddress(selected lane) radio.Address {
