@@ -20,8 +20,6 @@ const (
 	// A batch leaves before its hold has passed once its datagrams have together waited for holdsPerFrame holds, or
 	// once it has fullBatchBytes. That one also takes a faster lane, so the nodes with a backlog get the channel first.
 	holdsPerFrame, fullBatchBytes = 12, 12 << 10
-	// starvedDelay is the round trip of a radio's batches from which some take a faster lane.
-	starvedDelay = 100 * time.Millisecond
 	// fullBurstBytes end the hold of bulk.
 	fullBurstBytes = 48 << 10
 	// The acknowledgement delays of a shared channel without load.
@@ -243,20 +241,12 @@ func (b *burstTransport) sendBatch() time.Duration {
 		b.discoverThird()
 	}
 	first, r := b.selectBatchRadio(), &b.session.receiver
-	if b.getMessageBacklog() >= fullBatchBytes || r.isAckPending && r.isAckPrompt || b.isStarved(first+laneBatch) {
+	if b.getMessageBacklog() >= fullBatchBytes || r.isAckPending && r.isAckPrompt {
 		b.flushBatch(first + laneFast)
 	} else {
 		b.flushBatch(first + laneBatch)
 	}
 	return mesh.Never
-}
-
-// isStarved selects batches for laneFast with a chance that grows with the delay of batchLane. A drone in the middle of the swarm
-// senses senders that do not sense each other, and would rarely find the channel idle for a wide window.
-func (b *burstTransport) isStarved(batchLane lane) bool {
-	const maxShare = 0.9 // the rest measures the delay
-	share := float64(b.radio.delays[batchLane].mean-starvedDelay) / float64(starvedDelay)
-	return share > 0 && b.local.environment.Random.Float64() < min(share, maxShare)
 }
 
 func (b *burstTransport) flushBatch(selected lane) {
