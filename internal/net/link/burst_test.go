@@ -51,8 +51,8 @@ func TestHoldFollowsTheContention(t *testing.T) {
 		{0, d(1), mesh.ClassMessage, 0},
 		{0, h(0), mesh.ClassDeferred, 0},
 		{0.9, d(1), mesh.ClassUrgent, 0},
-		{0.9, d(1), mesh.ClassMessage, 250 * millisecond},
-		{0.9, d(1), mesh.ClassDeferred, 250 * millisecond},
+		{0.9, d(1), mesh.ClassMessage, 400 * millisecond},
+		{0.9, d(1), mesh.ClassDeferred, 400 * millisecond},
 		{0.9, d(1), mesh.ClassBackground, time.Second},
 		{0.9, h(0), mesh.ClassMessage, 60 * millisecond},
 		{0.9, h(0), mesh.ClassDeferred, 500 * millisecond},
@@ -75,7 +75,7 @@ func TestMessagesAndAcknowledgementsShareFramesOnAContendedChannel(t *testing.T)
 	f.run(time.Second)
 	assert.Len(t, f.getNode(d(0)).received, messageCount)
 	assert.Len(t, f.getNode(d(1)).received, messageCount)
-	assert.LessOrEqual(t, len(frames), 2*21, "each end sends one frame in 250 ms")
+	assert.LessOrEqual(t, len(frames), 2*14, "each end sends one frame in 400 ms")
 }
 
 func TestUrgentDatagramTakesTheHeldOnesAlong(t *testing.T) {

@@ -49,9 +49,10 @@ type fixture struct {
 	counters mesh.Counters
 	nodes    []*testNode
 	// otherBusyTime is the time for which the surveys report other senders.
-	otherBusyTime  time.Duration
-	otherBusyShare float64 // of each tick
-	observeSend    func(source mesh.NodeID, destination radio.Address, data []byte, marking radio.Marking)
+	otherBusyTime                  time.Duration
+	thirdBusyTime                  time.Duration
+	otherBusyShare, thirdBusyShare float64 // of each tick
+	observeSend                    func(source mesh.NodeID, destination radio.Address, data []byte, marking radio.Marking)
 	// filter sees each packet on arrival and returns false to drop it.
 	filter func(destination mesh.NodeID, packet radio.Packet) bool
 }
@@ -136,6 +137,7 @@ func (f *fixture) getNode(id mesh.NodeID) *testNode {
 
 func (f *fixture) runTick() {
 	f.now += mesh.TickInterval
+	f.thirdBusyTime += time.Duration(f.thirdBusyShare * float64(mesh.TickInterval))
 	f.otherBusyTime += time.Duration(f.otherBusyShare * float64(mesh.TickInterval))
 	if f.air != nil {
 		f.air.transmitFrames()
@@ -188,7 +190,10 @@ func (r testRadio) Send(destination radio.Address, data []byte, marking radio.Ma
 	r.node.port.Send(destination, data, marking)
 }
 
-func (r testRadio) SurveyChannel(radio.Address) mesh.Channel {
+func (r testRadio) SurveyChannel(destination radio.Address) mesh.Channel {
+	if destination == radio.BroadcastThird {
+		return mesh.Channel{ID: 2, SampledAt: r.node.fixture.now, BusyTime: r.node.fixture.thirdBusyTime}
+	}
 	if r.node.fixture.options.hasSurvey {
 		return mesh.Channel{ID: 1, SampledAt: r.node.fixture.now, BusyTime: r.node.fixture.otherBusyTime}
 	}

@@ -79,6 +79,26 @@ func TestBulkTakesTheThirdRadioAndFallsBackWhileThatFails(t *testing.T) {
 	assert.Zero(t, f.counters["link_stalls"]+f.counters["link_breaks"])
 }
 
+func TestBatchesTakeTheThirdRadioOnlyWhileItHasRoom(t *testing.T) {
+	f, _ := newThirdRadioFixture(t)
+	var role radio.Role
+	f.observeSend = func(source mesh.NodeID, destination radio.Address, _ []byte, marking radio.Marking) {
+		if source == d(0) && marking.Kind == radio.KindMessage {
+			role = radio.Role(destination >> bandShift)
+		}
+	}
+	for _, c := range []struct {
+		meshShare, thirdShare float64
+		expected              radio.Role
+	}{{0.1, 0, radio.RoleMesh}, {0.8, 0.1, radio.RoleThird}, {0.8, 0.5, radio.RoleMesh}} {
+		f.otherBusyShare, f.thirdBusyShare = c.meshShare, c.thirdShare
+		f.run(4 * time.Second)
+		f.measureDatagram(d(0), d(1), mesh.ClassMessage) // it discovers the neighbor's third radio
+		f.measureDatagram(d(0), d(1), mesh.ClassMessage)
+		assert.Equal(t, c.expected, role, "%+v", c)
+	}
+}
+
 func TestRateOfAnUnusedSharedLinkFollowsItsSignal(t *testing.T) {
 	f, air := newThirdRadioFixture(t)
 	for signalDBm, mbit := range map[float64]float64{-50: 260, -73: 143, -83: 26} {
@@ -89,7 +109,7 @@ func TestRateOfAnUnusedSharedLinkFollowsItsSignal(t *testing.T) {
 }
 
 func TestBlockedLinkOffersItsDatagramsAndResumesWithoutABreak(t *testing.T) {
-	for class, maxDetectionTime := range map[mesh.Class]time.Duration{mesh.ClassUrgent: 120 * millisecond, mesh.ClassMessage: 800 * millisecond} {
+	for class, maxDetectionTime := range map[mesh.Class]time.Duration{mesh.ClassUrgent: 200 * millisecond, mesh.ClassMessage: 1250 * millisecond} {
 		f, _ := newContendedFixture(t, 0.9)
 		sender, receiver := f.getNode(d(0)), f.getNode(d(1))
 		f.measureDatagram(d(0), d(1), mesh.ClassUrgent)

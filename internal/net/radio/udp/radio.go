@@ -8,6 +8,9 @@ import (
 	"github.com/vuhara/swarmnet/internal/net/radio"
 )
 
+// typesOfService holds the DSCP class selectors 1, 5 and 6, which Linux maps to the access categories.
+var typesOfService = [radio.CategoryCount]byte{radio.CategoryBackground: 1 << 5, radio.CategoryVideo: 5 << 5, radio.CategoryVoice: 6 << 5}
+
 // Radio is an unshaped radio.Radio on an IPv4 socket, for real networks. It has no signal level.
 // Send only queues: call Flush after each tick.
 type Radio struct {
@@ -37,9 +40,13 @@ func DecodeRadioAddress(address radio.Address) netip.AddrPort {
 }
 
 // Send implements radio.Radio.
-func (r *Radio) Send(destination radio.Address, data []byte, _ radio.Marking) {
+func (r *Radio) Send(destination radio.Address, data []byte, marking radio.Marking) {
 	if len(data) > radio.MTU || len(data) == 0 {
 		return
+	}
+	if typeOfService := typesOfService[marking.Category]; typeOfService != r.socket.TypeOfService {
+		r.queueRun()
+		r.socket.TypeOfService = typeOfService
 	}
 	r.buffer = append(r.buffer, data...)
 	data = r.buffer[len(r.buffer)-len(data):]
@@ -52,7 +59,7 @@ func (r *Radio) Send(destination radio.Address, data []byte, _ radio.Marking) {
 		run.data = r.buffer[len(r.buffer)-len(run.data)-len(data):]
 	default:
 		r.queueRun()
-		r.run = outgoingMessage{address, data, len(data)}
+		r.run = outgoingMessage{destination: address, data: data, segmentBytes: len(data)}
 	}
 }
 

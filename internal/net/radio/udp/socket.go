@@ -24,6 +24,9 @@ const (
 // wake-up for each datagram costs more than the datagram; see journal/event-loop.md.
 // It is not safe for concurrent use.
 type Socket struct {
+	// TypeOfService is the IPv4 header field of the data that Queue adds. It has an effect only on Linux.
+	TypeOfService byte
+
 	descriptor       int
 	address          netip.AddrPort
 	queue            []outgoingMessage
@@ -34,9 +37,10 @@ type Socket struct {
 }
 
 type outgoingMessage struct {
-	destination  netip.AddrPort
-	data         []byte
-	segmentBytes int
+	destination   netip.AddrPort
+	data          []byte
+	segmentBytes  int
+	typeOfService byte
 }
 
 // SendStatistics counts the messages that were passed to the kernel.
@@ -113,7 +117,7 @@ func (s *Socket) Close() error {
 func (s *Socket) Queue(destination netip.AddrPort, data []byte, segmentBytes int) {
 	for limit := s.getSegmentLimit() * segmentBytes; len(data) > 0; {
 		length := min(len(data), limit)
-		s.queue, data = append(s.queue, outgoingMessage{unmapAddress(destination), data[:length], segmentBytes}), data[length:]
+		s.queue, data = append(s.queue, outgoingMessage{unmapAddress(destination), data[:length], segmentBytes, s.TypeOfService}), data[length:]
 	}
 }
 
@@ -129,6 +133,7 @@ func (s *Socket) Flush() error {
 			return fmt.Errorf("send on UDP %s: %w", s.address, err)
 		case err != nil && len(pending[0].data) > s.getSegmentLimit()*pending[0].segmentBytes: // segmentation was refused
 			for _, message := range slices.Clone(pending) {
+				s.TypeOfService = message.typeOfService
 				s.Queue(message.destination, message.data, message.segmentBytes)
 			}
 			return s.Flush()

@@ -63,13 +63,15 @@ func (s *Socket) getUnsentBytes() int {
 	return unsentBytes
 }
 
-func (h *messageHeader) setSegmentBytes(slot *messageSlot, segmentBytes int) {
-	control := (*unix.Cmsghdr)(unsafe.Pointer(&slot.control[0]))
-	control.Level, control.Type = unix.IPPROTO_UDP, unix.UDP_SEGMENT
-	control.SetLen(unix.CmsgLen(2))
-	binary.NativeEndian.PutUint16(slot.control[unix.CmsgLen(0):], uint16(segmentBytes))
+// addControl appends a control message of cmsg(3), and returns its value of byteCount bytes.
+func (h *messageHeader) addControl(slot *messageSlot, level, kind int32, byteCount int) []byte {
+	offset := int(h.Controllen)
+	control := (*unix.Cmsghdr)(unsafe.Pointer(&slot.control[offset]))
+	control.Level, control.Type = level, kind
+	control.SetLen(unix.CmsgLen(byteCount))
 	h.Control = &slot.control[0]
-	h.SetControllen(unix.CmsgSpace(2))
+	h.SetControllen(offset + unix.CmsgSpace(byteCount))
+	return slot.control[offset+unix.CmsgLen(0):][:byteCount]
 }
 
 func (h *messageHeader) setBuffers(slot *messageSlot, data []byte) {
@@ -100,7 +102,10 @@ func (s *Socket) sendMessages(messages []outgoingMessage) (int, error) {
 		s.sendSlots[i].setAddress(message.destination)
 		s.sendHeaders[i].setBuffers(&s.sendSlots[i], message.data)
 		if len(message.data) > message.segmentBytes {
-			s.sendHeaders[i].setSegmentBytes(&s.sendSlots[i], message.segmentBytes)
+			binary.NativeEndian.PutUint16(s.sendHeaders[i].addControl(&s.sendSlots[i], unix.IPPROTO_UDP, unix.UDP_SEGMENT, 2), uint16(message.segmentBytes))
+		}
+		if message.typeOfService != 0 {
+			binary.NativeEndian.PutUint32(s.sendHeaders[i].addControl(&s.sendSlots[i], unix.IPPROTO_IP, unix.IP_TOS, 4), uint32(message.typeOfService))
 		}
 	}
 	count, err := s.callBatch(unix.SYS_SENDMMSG, s.sendHeaders[:len(messages)])
