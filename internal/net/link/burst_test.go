@@ -20,7 +20,7 @@ type frameKey struct {
 
 // newContendedFixture returns two drones and a handheld whose surveys report busyShare, and their data packets by frame.
 func newContendedFixture(t *testing.T, busyShare float64) (*fixture, map[frameKey]int) {
-	f, frames := newConnectedFixture(t, fixtureOptions{droneCount: 2, handheldCount: 1, hasSurvey: true}), map[frameKey]int{}
+	f, frames := newConnectedFixture(t, fixtureOptions{droneCount: 2, handheldCount: 1, hasSurvey: true, tuning: Tuning{MeshBeaconMS: 330}}), map[frameKey]int{}
 	f.otherBusyShare = busyShare
 	f.run(4 * time.Second)
 	f.observeSend = func(source mesh.NodeID, _ radio.Address, data []byte, marking radio.Marking) {

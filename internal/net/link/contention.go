@@ -29,7 +29,7 @@ var holdPolicies = [interfaceCount]holdPolicy{
 	InterfaceMesh: {
 		hold: wait{0.1, 0.4, 400 * time.Millisecond}, bulkHold: wait{0.15, 0.65, 20 * time.Millisecond},
 		deferral: wait{0.05, 0.35, time.Second}, ackDelay: wait{0.05, 0.4, 700 * time.Millisecond},
-		urgentAckDelay: wait{0.1, 0.4, 100 * time.Millisecond}, bulkAckDelay: wait{0.15, 0.4, 100 * time.Millisecond},
+		urgentAckDelay: wait{0.1, 0.4, 80 * time.Millisecond}, bulkAckDelay: wait{0.15, 0.4, 100 * time.Millisecond},
 	},
 	InterfaceAccess: {
 		hold: wait{0.05, 0.35, 60 * time.Millisecond}, bulkHold: wait{0.05, 0.35, 20 * time.Millisecond},
