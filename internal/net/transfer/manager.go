@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/wire"
 )
@@ -52,6 +53,8 @@ type Manager struct {
 	backoff      backoff
 	uploadRate   rateMeter
 	wasShared    bool // see IsShared
+	// Navigator is nil on a node without GPS.
+	Navigator geo.Navigator
 	// ExtraBackoff lengthens the window from which the backoff before each grant is drawn.
 	ExtraBackoff time.Duration
 	// DisableParity is link.Tuning.DisableParity.

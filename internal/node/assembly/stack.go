@@ -85,7 +85,7 @@ func NewStack(config Config) (*Stack, error) {
 		Environment: config.Environment, Keyring: config.Keyring, Network: router, Links: links, Store: config.Store,
 	})
 	transfers := transfer.NewManager(config.Environment, router)
-	transfers.DisableParity = config.Tuning.Link.DisableParity
+	transfers.DisableParity, transfers.Navigator = config.Tuning.Link.DisableParity, config.Navigator
 	return &Stack{
 		Keyring: config.Keyring, bulletins: bulletins, Link: links, Router: router, Transfers: transfers,
 		environment: config.Environment, store: config.Store, thirdRadio: third, nextDiskCheckAt: config.Environment.Clock.Now(),

@@ -14,6 +14,9 @@ const (
 	// thirdCoverageClass covers 2,250 m. A longer link leaves its bulk on the mesh radio.
 	thirdCoverageClass     = 5
 	thirdRTSThresholdBytes = 3000
+	// thirdRateMask allows MCS 0 to 2, up to 88 Mbit/s. With more, rate control follows each quiet moment, and after the next
+	// interference falls to 20 MHz, which is four times as loud for all others. See journal/copy-slots.md.
+	thirdRateMask = 0b111
 	// thirdRetryInterval is the time between two attempts to return to a channel that a radar has barred.
 	thirdRetryInterval = time.Minute
 )
@@ -36,7 +39,7 @@ func newThirdRadio(devices []radio.Device, tuning DeviceTuning) (*thirdRadio, er
 	r := &thirdRadio{device: devices[index], settings: radio.Settings{
 		Channel: cmp.Or(tuning.Channel, channel.Number), WidthMHz: cmp.Or(tuning.WidthMHz, channel.MaxWidthMHz), PowerDBm: cmp.Or(tuning.PowerDBm, channel.MaxPowerDBm),
 		CoverageClass: cmp.Or(tuning.CoverageClass, thirdCoverageClass), RTSThresholdBytes: cmp.Or(tuning.RTSThresholdBytes, thirdRTSThresholdBytes),
-		RateMask: tuning.RateMask, MinSignalDBm: tuning.MinSignalDBm, Windows: link.GetContentionWindows(radio.RoleThird),
+		RateMask: cmp.Or(tuning.RateMask, thirdRateMask), MinSignalDBm: tuning.MinSignalDBm, Windows: link.GetContentionWindows(radio.RoleThird),
 	}}
 	if slots := tuning.MinWindowSlots; slots != 0 {
 		r.settings.Windows[radio.CategoryBackground] = radio.ContentionWindow{Min: slots, Max: max(slots, maxWindowSlots)}
