@@ -47,7 +47,7 @@ type testNode struct {
 }
 
 func (w *testNetwork) Now() time.Duration  { return w.now }
-func (w *testNetwork) WallTime() time.Time { return time.Time{} }
+func (w *testNetwork) WallTime() time.Time { return time.Unix(0, int64(w.now)) }
 
 func newTestNetwork(t testing.TB) *testNetwork {
 	w := &testNetwork{t: t, random: rand.New(rand.NewPCG(1, 2)), counters: mesh.Counters{}, filter: func([]byte) bool { return true }}
