@@ -15,3 +15,14 @@ func (e *DelayEstimate) AddSample(delay time.Duration) {
 
 // GetTimeout returns a delay that few samples exceed, or 0 without samples.
 func (e *DelayEstimate) GetTimeout() time.Duration { return e.mean + 4*e.deviation }
+
+// GetHeldDelay returns the mean QueueDelay of links on a contended channel, and otherwise 0. An ordinary datagram
+// takes about that long for each hop near the node.
+func GetHeldDelay(links []Link) (delay time.Duration) {
+	for index := range links {
+		if links[index].Hold > 0 {
+			delay += links[index].QueueDelay / time.Duration(len(links))
+		}
+	}
+	return delay
+}

@@ -51,17 +51,13 @@ func (t *copyTable) getFix() geo.Fix {
 	return t.config.Navigator.GetFix()
 }
 
-func (t *copyTable) handlePing(origin mesh.NodeID, pingedAt time.Duration, isUrgent bool) {
+func (t *copyTable) handlePing(origin mesh.NodeID, pingedAt time.Duration) {
 	fix := t.getFix()
 	record := t.scratch[:0].Byte(typePong).Duration(pingedAt).Bool(fix.Valid)
 	if fix.Valid {
 		record = record.Point(fix.Position, 1)
 	}
-	class := mesh.ClassControl
-	if isUrgent {
-		class = mesh.ClassUrgent
-	}
-	t.sendRecord(origin, class, record)
+	t.sendRecord(origin, mesh.ClassControl, record)
 }
 
 func (t *copyTable) handlePong(origin mesh.Peer, reader *wire.Reader) {
@@ -113,7 +109,7 @@ func (t *copyTable) advanceSurvey() bool {
 	if now >= s.pingedAt+max(surveyRetryInterval, s.slowestRoundTrip) {
 		s.pingedAt = now
 		for _, id := range s.unanswered {
-			t.sendPing(id, mesh.ClassControl)
+			t.sendPing(id)
 		}
 	}
 	return len(s.unanswered) > 0

@@ -248,5 +248,5 @@ func (t *copyTable) getConfirmationDelay(c *Copy, h *holder) time.Duration {
 	if c.sharesSync() {
 		delay += 2 * maxWriteInterval
 	}
-	return min(max(delay, queryMinInterval), maxConfirmationDelay)
+	return max(min(max(delay, queryMinInterval), maxConfirmationDelay), 3*t.getHeldDelay())
 }

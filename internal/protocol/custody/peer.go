@@ -17,9 +17,11 @@ const (
 	// The first suspectPingCount pings are one link timeout apart, within these limits.
 	minPingInterval, maxPingInterval = 60 * time.Millisecond, 400 * time.Millisecond
 	slowPingInterval                 = 200 * time.Millisecond
-	// suspectPingCount replaces a peer for the copies that it has not confirmed, unless its link is congested.
+	// On a contended mesh, pings are at least the delay of one hop apart, up to maxHeldDelay.
+	maxHeldDelay = 2 * time.Second
+	// suspectPingCount replaces a peer for the copies that it has not confirmed, unless its link is congested or the mesh is contended.
 	suspectPingCount = 4
-	// deadPingCount replaces any peer for all copies, at most 3.4 s after its death.
+	// deadPingCount replaces any peer for all copies, at most 3.4 s after its death on a free link.
 	deadPingCount = 10
 	// maxProofAge is how long after a proof of life a peer's confirmations count. Without this limit, a
 	// late datagram of a long dead drone could end a repair.
@@ -152,29 +154,34 @@ func (t *copyTable) pingIfDue(p *peer, now time.Duration) {
 	case missedCount < suspectPingCount:
 		interval = min(max(link.Timeout, minPingInterval), maxPingInterval)
 	}
-	if isRouted {
+	heldDelay := t.getHeldDelay()
+	if interval = max(interval, heldDelay); isRouted {
 		interval *= farPingFactor
 	}
 	if dueAt := max(p.aliveAt, p.pingedAt) + interval; now < dueAt {
 		t.config.Environment.WakeBy(dueAt)
 		return
 	}
-	class := mesh.ClassControl
-	if missedCount >= 2 && missedCount%2 == 0 && !isRouted {
-		class = mesh.ClassUrgent // a contended link holds control datagrams, and a flood of urgent ones can delay this
+	if link.Hold > 0 && missedCount > 0 && t.config.Network.HasUnacknowledged(p.ID, mesh.ClassControl, p.pingedAt) {
+		return // the link still has the latest ping, and breaks if the peer is dead
 	}
-	t.sendPing(p.ID, class)
+	t.sendPing(p.ID)
 	p.pingedAt = now
 	if missedCount < deadPingCount {
 		p.pingTimes = append(p.pingTimes, now)
 	}
-	p.isSuspect = len(p.pingTimes) == deadPingCount || !link.IsBusy && !isRouted && len(p.pingTimes) >= suspectPingCount
+	p.isSuspect = len(p.pingTimes) == deadPingCount || !link.IsBusy && !isRouted && heldDelay == 0 && len(p.pingTimes) >= suspectPingCount
 	if missedCount+1 == deadPingCount && p.copyCount > 0 {
 		t.reconcilePeer(p, "custody_partners_lost")
 	}
 }
 
-func (t *copyTable) sendPing(destination mesh.NodeID, class mesh.Class) {
+// getHeldDelay returns the delay of one hop on a contended mesh, and otherwise 0.
+func (t *copyTable) getHeldDelay() time.Duration {
+	return min(mesh.GetHeldDelay(t.config.Network.GetDroneLinks()), maxHeldDelay)
+}
+
+func (t *copyTable) sendPing(destination mesh.NodeID) {
 	t.countEvent("custody_pings")
-	t.sendRecord(destination, class, t.scratch[:0].Byte(typePing).Duration(t.getNow()).Bool(class == mesh.ClassUrgent))
+	t.sendRecord(destination, mesh.ClassControl, t.scratch[:0].Byte(typePing).Duration(t.getNow()))
 }

@@ -14,10 +14,10 @@ const (
 	typeState                   // what the sender knows of its copy
 	typeAbsence                 // the sender has no copy
 	typeRelease                 // the destination's receipt
-	typePing                    // its time, and whether the pong is urgent
-	typePong                    // the time of the ping, and the sender's position
-	typeSearch                  // a flood with the IDs of items that may have another set of holders
-	typeFound                   // the sender is the primary of such a set
+	typePing
+	typePong   // the time of the ping, and the sender's position
+	typeSearch // a flood with the IDs of items that may have another set of holders
+	typeFound  // the sender is the primary of such a set
 )
 
 const (

@@ -159,7 +159,7 @@ func (r *repairer) monitorHolder(c *Copy, h *holder, now time.Duration) {
 		h.outgoing = nil
 	}
 	if h.isRepair && now-h.offeredAt > hedgeDelay {
-		limit := hedgeDelay + 2*r.config.Store.GetSyncDelay()
+		limit := hedgeDelay + 2*r.config.Store.GetSyncDelay() + 2*r.getHeldDelay()
 		if !c.isInline() {
 			limit += 2 * r.getBestAirtime(len(c.Body))
 		}
@@ -170,7 +170,7 @@ func (r *repairer) monitorHolder(c *Copy, h *holder, now time.Duration) {
 	if isStreaming {
 		h.awaitedAt = max(h.awaitedAt, h.outgoing.GetHeardAt())
 	}
-	isUnsynced := h.answeredAt > h.awaitedAt && now-max(h.awaitedAt, h.arrivedAt) > confirmTimeout
+	isUnsynced := h.answeredAt > h.awaitedAt && now-max(h.awaitedAt, h.arrivedAt) > confirmTimeout+2*r.getHeldDelay()
 	switch {
 	case r.orphans.Has(c):
 	case h.isSuspect:

@@ -45,7 +45,7 @@ func (r *replicator) handleRecord(origin mesh.Peer, reader *wire.Reader) {
 			r.handleRelease(origin.ID, id, receipt)
 		}
 	case typePing:
-		r.handlePing(origin.ID, reader.Duration(), reader.Bool())
+		r.handlePing(origin.ID, reader.Duration())
 	case typePong:
 		r.handlePong(origin, reader)
 	case typeSearch:

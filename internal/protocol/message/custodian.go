@@ -51,6 +51,7 @@ type Custodian struct {
 	blocked    ordered.Map[addressedID, struct{}] // the messages of the next mark query
 	queryTimer timer.Timer
 	throttle   throttle
+	flow       flowWindow
 
 	acknowledgedCount uint64
 	deliveryCount     int               // of the tasks of the held messages with an audience
@@ -63,6 +64,7 @@ func NewCustodian(config CustodianConfig) *Custodian {
 	c := &Custodian{port: p, custody: config.Custody, marks: loadMarks(config.Store), dispatcher: &dispatcher{port: p, onRevoked: (*destination).abandonTasks}, held: map[ID]*heldMessage{}, deliveryCounts: map[mesh.Peer]int{}}
 	c.loader, c.ferry = newLoader(c.dispatcher, config.Topology, config.Navigator), newFerry(c.dispatcher, c.marks, config.Topology)
 	c.marks.log = config.Log
+	c.initFlowWindow()
 	c.dispatcher.isReachable, c.dispatcher.onProbeSkipped = config.Topology.IsReachable, func() {}
 	c.dispatcher.onProbe, c.queryTimer.Fire = c.loader.handleSilence, c.queryBlocked
 	config.Custody.Register(mesh.ProtocolMessage, c)
@@ -145,7 +147,7 @@ func (c *Custodian) handleProgress(origin mesh.NodeID, progress report) {
 
 func (c *Custodian) handleSubmit(sender mesh.NodeID, reader *wire.Reader) {
 	item := custody.Item{Protocol: mesh.ProtocolMessage, Origin: sender}
-	senderLag, waitTime, allowsPostponement := reader.Duration(), reader.Duration(), reader.Bool()
+	senderLag, waitTime, isFromSharedChannel := reader.Duration(), reader.Duration(), reader.Bool()
 	for range reader.Count(custody.MaxPredecessors) {
 		item.Predecessors = append(item.Predecessors, readID(reader).String())
 	}
@@ -162,10 +164,11 @@ func (c *Custodian) handleSubmit(sender mesh.NodeID, reader *wire.Reader) {
 	if !e.urgent {
 		c.throttleSubmission(e.id, len(item.Body), senderLag, waitTime)
 	}
-	if queuedAt := c.Clock.Now() - min(waitTime, maxOfferAge); allowsPostponement && c.canPostponeCopy(e, &item) {
-		c.postponeCopy(e, &item, queuedAt)
+	submitted := &pendingSubmission{envelope: e, item: &item, queuedAt: c.Clock.Now() - min(waitTime, maxOfferAge), arrivedAt: c.Clock.Now(), isFromSharedChannel: isFromSharedChannel}
+	if isFromSharedChannel && !e.urgent {
+		c.queueSubmission(submitted)
 	} else {
-		c.takeCustody(e, &item, queuedAt)
+		c.acceptSubmission(submitted)
 	}
 }
 

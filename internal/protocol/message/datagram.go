@@ -13,7 +13,7 @@ import (
 // The first byte of a datagram selects its kind. A holder is a node that has a message to deliver: its
 // sender, a custodian or a ferry.
 const (
-	kindSubmit         byte = iota + 1 // sender to drone: the lag of its event loop, the age of the message, whether its copy may be postponed, the predecessors that are not yet stored, and an envelope
+	kindSubmit         byte = iota + 1 // sender to drone: the lag of its event loop, the age of the message, whether it is ordinary and on a shared channel, the predecessors that are not yet stored, and an envelope
 	kindRefusal                        // drone to sender: ID, cause
 	kindProgress                       // among sender and custodians: ID, partner (0 unless confirmed), bitmap of delivered recipients, throttle interval, feedback timeout
 	kindDeliver                        // holder to recipient: an envelope and an offer
@@ -30,6 +30,7 @@ const (
 	kindRun                            // handheld to drone: its run; drone to handheld: another run of that handheld
 	kindProgressQuery                  // drone to its former partner: the ID of a message whose sender awaits a kindProgress
 	kindThirdCopy                      // custodian to sender, which returns it: the ID of a message that is on three drones
+	kindWait                           // drone to sender: the ID of a submission that waits for the flow window, and the expected wait
 )
 
 // verdict is what a reply says of a message.

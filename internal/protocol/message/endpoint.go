@@ -248,6 +248,10 @@ func (e *Endpoint) handleDatagram(origin mesh.Peer, payload []byte) {
 		}
 	case kindProgress:
 		e.sender.handleProgress(origin.ID, readReport(reader))
+	case kindWait:
+		if id, wait := readID(reader), reader.Duration(); reader.Err() == nil {
+			e.sender.handleWait(origin.ID, id, wait)
+		}
 	case kindRefusal:
 		id, cause := readID(reader), reader.Text()
 		if reader.Err() == nil {

@@ -401,6 +401,7 @@ func runRandomFaults(t *testing.T, seed uint64, hold time.Duration, maxOutboxMes
 		case 5:
 			s.ConnectAll()
 		default:
+			s.ChannelWait = hold * time.Duration(number/100%2*10) // congestion in the middle third
 			request := buildRequest(fmt.Sprint(number), random.Perm(handheldCount)[:[]int{0, 1, 1, 1, 1, 1, 2, 3}[random.IntN(8)]]...)
 			request.Urgent = random.IntN(10) == 0
 			request.SenderPhone = phones[number%len(phones)]

@@ -178,6 +178,7 @@ func (h *heldMessage) dropMessage() {
 	c.timers.Cancel(&h.reportTimer)
 	h.cancelThirdCopyNotice()
 	h.endPostponement()
+	c.releaseSlots(h.id, len(h.tasks) == 0)
 	delete(c.held, h.id)
 	h.countDeliveries(-len(h.tasks))
 }

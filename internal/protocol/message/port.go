@@ -45,8 +45,7 @@ type port struct {
 type pathEstimate struct {
 	mesh.Link               // the fastest link
 	timeout   time.Duration // for a small datagram and its reply
-	// heldDelay is the mean QueueDelay of the links that hold datagrams, or 0 without a contended channel.
-	heldDelay time.Duration
+	heldDelay time.Duration // see mesh.GetHeldDelay
 	expiresAt time.Duration
 }
 
@@ -59,17 +58,14 @@ func (p *port) getPath() *pathEstimate {
 	if now := p.Clock.Now(); now >= p.path.expiresAt {
 		p.path.expiresAt = now + pathLifetime
 		links := p.network.GetDroneLinks()
+		if len(links) > 0 {
+			p.path.heldDelay = mesh.GetHeldDelay(links)
+		}
 		for index := range links {
 			link := &links[index]
 			timeout := min(max(minPathTimeout, 2*link.Timeout+link.QueueDelay), maxPathTimeout)
 			if index == 0 || timeout < p.path.timeout {
 				p.path.timeout = timeout
-			}
-			if index == 0 {
-				p.path.heldDelay = 0
-			}
-			if link.Hold > 0 {
-				p.path.heldDelay += link.QueueDelay / time.Duration(len(links))
 			}
 			if index == 0 || link.BytesPerSecond > p.path.BytesPerSecond {
 				p.path.Link = *link

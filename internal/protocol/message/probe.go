@@ -91,7 +91,7 @@ func (t *destination) probeIfDue(due []*task) {
 	} else {
 		t.onProbeSkipped()
 	}
-	t.scheduleProbe()
+	t.scheduleProbe(rank == probeBackup)
 }
 
 // sendProbe announces the first task of each stream of one handheld, so that the recipient can order those of a lost disk.
@@ -105,8 +105,13 @@ func (t *destination) sendProbe() {
 	t.onProbe(t.tasks[0])
 }
 
-func (t *destination) scheduleProbe() {
-	interval := min(max((t.Clock.Now()-t.awaitedSince)/8, minProbeInterval, t.getTimeout()), maxProbeInterval)
+// scheduleProbe leaves a contended channel to the probes of the responsible drone if this node isBackup.
+func (t *destination) scheduleProbe(isBackup bool) {
+	timeout := t.getTimeout()
+	if isBackup && t.getPath().heldDelay > 0 {
+		timeout *= senderTimeoutCount
+	}
+	interval := min(max((t.Clock.Now()-t.awaitedSince)/8, minProbeInterval, timeout), maxProbeInterval)
 	interval -= t.drawDelay(interval / 4)
 	t.probeAt = t.Clock.Now() + interval
 	t.timers.ScheduleWithin(&t.timer, interval)
@@ -142,6 +147,6 @@ func (d *dispatcher) handleReachable(id mesh.NodeID) {
 	if target := d.destinations.Get(id); target != nil && target.isSilent() {
 		target.awaitedSince = d.Clock.Now() - target.getSilenceLimit()
 		target.sendProbe()
-		target.scheduleProbe()
+		target.scheduleProbe(false)
 	}
 }

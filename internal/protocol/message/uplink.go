@@ -18,6 +18,8 @@ const (
 	// linkedTimeoutFactor lengthens the timeout while the link that took a submission is up. The link layer
 	// then retransmits it, so a second copy would only add load.
 	linkedTimeoutFactor = 6
+	// Congestion explains the first contendedTimeoutCount timeouts on a contended channel.
+	contendedTimeoutCount = 3
 )
 
 // uplink is the sender's state of the submissions to drones.
@@ -25,6 +27,7 @@ type uplink struct {
 	ordinary, urgent submissionQueue
 	timer            timer.Timer
 	pacer            pacer
+	flow             flowState
 	refusedUntil     time.Duration // refusalLifetime after a drone last had no capacity for an urgent submission
 }
 
@@ -63,7 +66,8 @@ type submission struct {
 	failureCount         int
 	timeoutCount         int // the failures that were not refusals
 	isCustodyUnavailable bool
-	allowsPostponement   bool // the latest submission let the drone postpone its copy
+	allowsPostponement   bool          // the latest submission let the drone postpone it and its copy
+	reportedWait         time.Duration // by the drone at which it waits, or 0
 }
 
 func (m *outgoing) getChargeBytes() int { return len(m.Body) + summaryBytes*(1+len(m.Recipients)) }
@@ -75,6 +79,9 @@ func (s *sender) setSubmissionState(m *outgoing, state submissionState) {
 		m.queue.waiting.Remove(m.element)
 	case submissionInFlight:
 		m.queue.endFlight(m.flight)
+		if m.queue == &s.uplink.ordinary {
+			s.endFlow(m)
+		}
 		if m.queue.waiting.Len() > 0 {
 			s.timers.ScheduleWithin(&s.uplink.timer, 0)
 		}
@@ -143,7 +150,7 @@ func (s *sender) submitWaiting() {
 				s.timers.ScheduleWithin(&s.uplink.timer, mesh.TickInterval)
 				break
 			}
-			if !m.isUrgent && !s.acquireToken() {
+			if !m.isUrgent && (!s.isFlowOpen() || !s.acquireToken()) {
 				break
 			}
 			if !s.submitMessage(m) {
@@ -189,7 +196,7 @@ func (s *sender) submitMessage(m *outgoing) bool {
 	default:
 		m.custodian = s.chooseDrone(m.custodian, m.failureCount)
 	}
-	m.allowsPostponement = !m.isUrgent && m.failureCount == 0 && s.network.GetChannel(m.custodian).ID != 0
+	m.allowsPostponement = !m.isUrgent && s.network.GetChannel(m.custodian).ID != 0
 	datagram := s.beginDatagram(kindSubmit).Duration(s.GetSustainedLag()).Duration(s.Clock.Now() - m.queuedAt).Bool(m.allowsPostponement).Size(len(predecessors))
 	for _, earlier := range predecessors {
 		datagram = appendID(datagram, earlier.id)
@@ -200,6 +207,9 @@ func (s *sender) submitMessage(m *outgoing) bool {
 	}
 	s.Counters["message_submissions"]++
 	s.setSubmissionState(m, submissionInFlight)
+	if m.queue == &s.uplink.ordinary {
+		s.uplink.flow.inFlightCount++
+	}
 	m.queue.beginFlight(&m.flight, m.custodian, m.getChargeBytes(), m.isUrgent)
 	s.startSubmitTimer(m)
 	s.resumeBackups(m)
@@ -253,7 +263,7 @@ func (s *sender) handleSubmitTimer(m *outgoing) {
 		timeout = max(timeout, s.getFeedbackTimeout(false))
 	}
 	if m.allowsPostponement {
-		timeout += maxCopyDelay
+		timeout += slowCopyDelay + 2*m.reportedWait
 	}
 	if isInOnlyLink || s.Clock.Now()-m.timedFrom < min(timeout<<min(m.failureCount/2, 4), max(timeout, maxRetryInterval)) {
 		s.timers.ScheduleAfter(&m.submitTimer, s.getPath().timeout/2)
@@ -261,6 +271,7 @@ func (s *sender) handleSubmitTimer(m *outgoing) {
 	}
 	s.Counters["message_submission_timeouts"]++
 	m.timeoutCount++
+	s.resumeBackups(m)
 	s.failSubmission(m, 0)
 }
 
@@ -289,7 +300,7 @@ func (s *sender) failSubmission(m *outgoing, delay time.Duration) {
 	s.timers.ScheduleAfter(&m.submitTimer, delay)
 	s.blockSuccessors(m)
 	// Failures for lack of coverage say nothing about the drones, and congestion is no reason to add traffic.
-	isCongested := s.uplink.pacer.isActive(s.Clock.Now()) || s.getPath().heldDelay > 0 && m.failureCount == 1 && m.timeoutCount == 1
+	isCongested := s.uplink.pacer.isActive(s.Clock.Now()) || s.getPath().heldDelay > 0 && m.failureCount == m.timeoutCount && m.timeoutCount <= contendedTimeoutCount
 	if linkCount := len(s.network.GetDroneLinks()); linkCount > 0 && m.failureCount >= min(2, linkCount) && !isCongested {
 		s.deliverWithoutCustody(m)
 	}

@@ -21,9 +21,10 @@ type World struct {
 	Delay, Jitter time.Duration
 	// Loss and Duplication are probabilities per datagram.
 	Loss, Duplication float64
-	// Hold, if positive, makes the links report a shared channel with that mesh.Link.Hold and QueueDelay. It delays nothing.
-	Hold        time.Duration
-	SyncLatency time.Duration
+	// Hold, if positive, makes the links report a shared channel with that mesh.Link.Hold. Their QueueDelay is longer by
+	// ChannelWait. Neither delays a datagram.
+	Hold, ChannelWait time.Duration
+	SyncLatency       time.Duration
 	// CapacityBytes is the store capacity of nodes started from now on. Zero selects the default.
 	CapacityBytes int64
 	// Filter sees every datagram that is sent, and drops it by returning false.
