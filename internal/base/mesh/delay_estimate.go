@@ -16,6 +16,10 @@ func (e *DelayEstimate) AddSample(delay time.Duration) {
 // GetTimeout returns a delay that few samples exceed, or 0 without samples.
 func (e *DelayEstimate) GetTimeout() time.Duration { return e.mean + 4*e.deviation }
 
+// LongPathDelayCount times GetHeldDelay covers a long path in both directions. That bound applies at once, whereas a
+// measurement lags a rise in load by the new delay, and has only the answers of near nodes during a collapse.
+const LongPathDelayCount = 8
+
 // GetHeldDelay returns the mean QueueDelay of links on a contended channel, and otherwise 0. An ordinary datagram
 // takes about that long for each hop near the node.
 func GetHeldDelay(links []Link) (delay time.Duration) {

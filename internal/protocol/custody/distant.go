@@ -100,13 +100,16 @@ func (t *copyTable) advanceSurvey() bool {
 	}
 	s.checkedAt = now
 	reachable := t.config.Topology.ListReachableDrones()
-	s.unanswered = slices.DeleteFunc(s.unanswered, func(id mesh.NodeID) bool { return now > s.startedAt+surveyTimeout || !slices.Contains(reachable, id) })
-	if len(s.unanswered) == 0 && (!s.hasStarted || now > s.startedAt+distanceLifetime || len(reachable) != s.reachableCount) {
+	roundTrip := mesh.LongPathDelayCount * t.getHeldDelay()
+	timeout := max(surveyTimeout, min(roundTrip, distanceLifetime))
+	s.unanswered = slices.DeleteFunc(s.unanswered, func(id mesh.NodeID) bool { return now > s.startedAt+timeout || !slices.Contains(reachable, id) })
+	isOutdated := now > s.startedAt+distanceLifetime || len(reachable) != s.reachableCount && now >= s.startedAt+2*roundTrip
+	if len(s.unanswered) == 0 && (!s.hasStarted || isOutdated) {
 		t.countEvent("custody_surveys")
-		s.hasStarted, s.startedAt, s.pingedAt, s.reachableCount = true, now, now-surveyTimeout, len(reachable)
+		s.hasStarted, s.startedAt, s.pingedAt, s.reachableCount = true, now, now-mesh.Never/2, len(reachable)
 		s.unanswered, s.slowestRoundTrip = t.drawSample(reachable), s.slowestRoundTrip/2
 	}
-	if now >= s.pingedAt+max(surveyRetryInterval, s.slowestRoundTrip) {
+	if now >= s.pingedAt+max(surveyRetryInterval, s.slowestRoundTrip, roundTrip) {
 		s.pingedAt = now
 		for _, id := range s.unanswered {
 			t.sendPing(id)

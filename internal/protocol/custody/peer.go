@@ -17,7 +17,7 @@ const (
 	// The first suspectPingCount pings are one link timeout apart, within these limits.
 	minPingInterval, maxPingInterval = 60 * time.Millisecond, 400 * time.Millisecond
 	slowPingInterval                 = 200 * time.Millisecond
-	// On a contended mesh, pings are at least the delay of one hop apart, up to maxHeldDelay.
+	// On a contended mesh, the pings of a verdict span about seven delays of one hop, which counts as at most maxHeldDelay.
 	maxHeldDelay = 2 * time.Second
 	// suspectPingCount replaces a peer for the copies that it has not confirmed, unless its link is congested or the mesh is contended.
 	suspectPingCount = 4
@@ -139,7 +139,7 @@ func (t *copyTable) monitorPeers(now time.Duration) {
 
 func (t *copyTable) pingIfDue(p *peer, now time.Duration) {
 	link, isLinked := t.config.Network.GetLink(p.ID)
-	if link.IsBusy {
+	if link.IsBusy || link.Hold > 0 {
 		t.observeLink(p.ID) // congestion explains why the peer sends nothing
 	}
 	missedCount, interval := len(p.pingTimes), slowPingInterval
@@ -155,7 +155,7 @@ func (t *copyTable) pingIfDue(p *peer, now time.Duration) {
 		interval = min(max(link.Timeout, minPingInterval), maxPingInterval)
 	}
 	heldDelay := t.getHeldDelay()
-	if interval = max(interval, heldDelay); isRouted {
+	if interval = max(interval, heldDelay*3/4); isRouted {
 		interval *= farPingFactor
 	}
 	if dueAt := max(p.aliveAt, p.pingedAt) + interval; now < dueAt {

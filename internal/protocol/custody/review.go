@@ -1,6 +1,10 @@
 package custody
 
-import "time"
+import (
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+)
 
 const (
 	reviewInterval = 250 * time.Millisecond
@@ -12,7 +16,7 @@ const (
 
 // getMinVerifyInterval spares the copies whose receipt is not yet overdue.
 func (t *copyTable) getMinVerifyInterval(c *Copy) time.Duration {
-	return max(verifyMinInterval, t.releaseTimes[c.Protocol].getOverdueAge())
+	return max(verifyMinInterval, t.releaseTimes[c.Protocol].getOverdueAge(), 2*mesh.LongPathDelayCount*t.getHeldDelay())
 }
 
 // getVerifyInterval is longer on other drones than the primary, whose query verifies both copies.

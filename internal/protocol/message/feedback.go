@@ -12,9 +12,6 @@ import (
 const (
 	// maxFeedbackTimeout keeps a backup's first announcement within the recipient's blockedTimeout.
 	maxFeedbackTimeout = maxRetryInterval
-	// heldDelayCount of a contended link's delays cover a long path in both directions. They apply at once, whereas a
-	// measurement lags a rise in load by the new delay, and has only the receipts of near recipients during a collapse.
-	heldDelayCount = 8
 	// feedbackLifetime ends an estimate without new samples, so that a past congestion delays no retry.
 	feedbackLifetime = 10 * time.Second
 )
@@ -49,7 +46,7 @@ func (p *port) getFeedbackTimeout(isUrgent bool) time.Duration {
 	now := p.Clock.Now()
 	timeout := p.feedback.selectEstimate(isUrgent, now).GetTimeout()
 	if !isUrgent {
-		timeout = max(timeout, heldDelayCount*p.getPath().heldDelay)
+		timeout = max(timeout, mesh.LongPathDelayCount*p.getPath().heldDelay)
 	}
 	if !isUrgent && now-p.feedback.reportedAt <= feedbackLifetime {
 		timeout = max(timeout, p.feedback.reported)
