@@ -30,16 +30,16 @@ const (
 	signalWeight, commonLossWeight = 0.15, 0.005
 	// minRetryDelay doubles with each consecutive failure of a drone.
 	minRetryDelay = 1500 * time.Millisecond
-	// halfRateClientCount is the number of clients that costs a cell 3 dB.
-	halfRateClientCount = 30
+	// halfRateClientCount is the number of clients that costs a cell 3 dB. Beyond crowdClientCount the cost
+	// rises faster, because a radio has only about 128 peers.
+	halfRateClientCount, crowdClientCount = 20, 45
 	// unknownLoadDB is assumed for a drone that was heard and never advertised. Its measurement loses signalDecayDB a second.
 	unknownLoadDB, signalDecayDB = 3, 0.2
 	// guessedSNRDB is assumed for an advertised drone without a position or a measurement.
 	guessedSNRDB = 16
-	// Below weakSNRDB, frames fail at any rate, so each decibel counts twice. Above strongSNRDB, most of a frame's
-	// airtime does not depend on the rate, so each counts half.
-	weakSNRDB, strongSNRDB = 8, 17
-	// islandPenaltyDB applies to a drone that reaches no other, or less than half as many as another candidate. The present drone
+	// Below weakSNRDB, the interference of other cells makes frames fail at any rate, so each decibel counts twice.
+	weakSNRDB = 14
+	// islandPenaltyDB applies to a drone that departs, or that reaches no other, or less than half as many as another candidate. The present drone
 	// gets islandDelay to find its routes.
 	islandPenaltyDB, islandDelay = 30, 2 * time.Second
 )
@@ -52,7 +52,9 @@ type candidate struct {
 	address        radio.Address // 0 until it is heard
 	reachableCount int           // of drones; 0 if unknown
 
-	// The averages of its beacons' SNR, and of the amount by which that was below the prediction.
+	backoffDB float64 // as of its latest advertisement
+
+	// The averages of its beacons' SNR at full power, and of the amount by which that was below the prediction.
 	snrDB, excessLossDB    float64
 	isHeard, hasExcessLoss bool
 	heardTime              time.Duration
@@ -95,6 +97,9 @@ func (t *candidateTable) updateCandidate(drone mesh.NodeID, channel *radio.Chann
 }
 
 func (t *candidateTable) recordCell(cell *Cell, reachableCount int, now time.Duration) {
+	if known := t.findCandidate(cell.Drone); known != nil && known.Channel != 0 && cell.Time < known.Time {
+		return
+	}
 	if channel := t.radio.findChannel(cell.Channel); channel != nil && cell.Drone.IsDrone() {
 		if c := t.updateCandidate(cell.Drone, channel, now); c != nil {
 			c.Cell, c.reachableCount = *cell, reachableCount
@@ -103,7 +108,7 @@ func (t *candidateTable) recordCell(cell *Cell, reachableCount int, now time.Dur
 }
 
 func (t *candidateTable) recordSignal(c *candidate, signalDBm float64, now time.Duration) {
-	snrDB, weight := signalDBm-getNoiseDBm(c.channel), signalWeight
+	snrDB, weight := signalDBm+c.backoffDB-getNoiseDBm(c.channel), signalWeight
 	if !c.isHeard || now-c.heardTime > predictionHorizon {
 		weight, c.hasExcessLoss = 1, false
 	}
@@ -187,15 +192,16 @@ func (t *candidateTable) getScore(c, reference *candidate, isJoined bool, now ti
 	if !isJoined {
 		clientCount++
 	}
+	share := clientCount / halfRateClientCount
 	s := score{
 		signalDB: min(t.estimateSNR(c, now), maxUsefulSNRDB),
-		loadDB:   10 * math.Log10((1+clientCount*clientCount/(halfRateClientCount*halfRateClientCount))/(1-0.009*float64(c.BusyPercent))),
+		loadDB:   10 * math.Log10((1+share*share+math.Pow(clientCount/crowdClientCount, 4))/(1-0.009*float64(c.BusyPercent))),
 	}
 	if c.Channel == 0 {
 		s.loadDB = unknownLoadDB
 	}
-	s.signalDB -= max(weakSNRDB-s.signalDB, (s.signalDB-strongSNRDB)/2, 0)
-	if t.isOnIsland(c) && (now-t.connectedTime >= islandDelay || reference == nil || c.reachableCount != reference.reachableCount) {
+	s.signalDB -= max(weakSNRDB-s.signalDB, 0)
+	if c.IsDeparting || t.isOnIsland(c) && (now-t.connectedTime >= islandDelay || reference == nil || c.reachableCount != reference.reachableCount) {
 		s.signalDB -= islandPenaltyDB
 	}
 	return s

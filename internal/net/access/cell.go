@@ -6,6 +6,7 @@
 package access
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"time"
@@ -30,14 +31,22 @@ type Status struct {
 	Channel     uint8 // 0 if the drone serves no handhelds
 	ClientCount uint8
 	BusyPercent uint8 // of the channel, as the drone senses it
+	IsDeparting bool
 }
 
+// departingFlag shares a byte with Status.BusyPercent.
+const departingFlag = 0x80
+
 func (s Status) appendTo(buffer wire.Buffer) wire.Buffer {
+	if s.IsDeparting {
+		s.BusyPercent |= departingFlag
+	}
 	return buffer.Byte(s.Channel).Byte(s.ClientCount).Byte(s.BusyPercent)
 }
 
 func readStatus(reader *wire.Reader) Status {
-	return Status{Channel: reader.Byte(), ClientCount: reader.Byte(), BusyPercent: min(reader.Byte(), 100)}
+	channel, clientCount, field := reader.Byte(), reader.Byte(), reader.Byte()
+	return Status{channel, clientCount, min(field&^departingFlag, 100), field&departingFlag != 0}
 }
 
 // Cell is a drone as a handheld may choose it.
@@ -57,12 +66,14 @@ type Advertisement struct {
 	Cell
 	// SwitchDelay is the time until the drone moves to Cell.Channel, if that is not the channel of the beacon.
 	SwitchDelay time.Duration
-	Neighbors   []Cell
+	// BackoffDB is by how much the drone has reduced its power.
+	BackoffDB uint8
+	Neighbors []Cell
 }
 
 // AppendTo encodes a without the drone's own ID and motion, which its beacon has already.
 func (a *Advertisement) AppendTo(buffer wire.Buffer, now time.Duration) wire.Buffer {
-	buffer = a.Status.appendTo(buffer).Size(int(a.SwitchDelay / switchDelayUnit)).Size(len(a.Neighbors))
+	buffer = a.Status.appendTo(buffer).Size(int(a.SwitchDelay / switchDelayUnit)).Byte(a.BackoffDB).Size(len(a.Neighbors))
 	for index := range a.Neighbors {
 		neighbor := &a.Neighbors[index]
 		// The age is rounded up, so that a cell that drones pass back and forth expires.
@@ -82,7 +93,7 @@ func (a *Advertisement) AppendTo(buffer wire.Buffer, now time.Duration) wire.Buf
 // Decode replaces a with what AppendTo wrote on drone, and reuses a.Neighbors. motion.Time is the present time.
 func (a *Advertisement) Decode(reader *wire.Reader, drone mesh.NodeID, motion predict.Motion) {
 	a.Cell = Cell{Drone: drone, Status: readStatus(reader), Motion: motion, Time: motion.Time}
-	a.SwitchDelay, a.Neighbors = time.Duration(reader.Count(math.MaxUint8))*switchDelayUnit, a.Neighbors[:0]
+	a.SwitchDelay, a.BackoffDB, a.Neighbors = time.Duration(reader.Count(math.MaxUint8))*switchDelayUnit, reader.Byte(), a.Neighbors[:0]
 	for range reader.Count(maxNeighborCount) {
 		neighbor := Cell{Drone: reader.Node(), Status: readStatus(reader), Motion: predict.Motion{Time: motion.Time}}
 		field := reader.Size()
@@ -113,8 +124,17 @@ func (r *Radio) findChannel(number uint8) *radio.ChannelInfo {
 	return nil
 }
 
-func (r *Radio) configureChannel(channel *radio.ChannelInfo) error {
-	return r.Device.Configure(r.GetSettings(*channel))
+// reach is the part of a radio's settings that follows the distance of its peers. The zero value is the longest.
+type reach struct {
+	backoffDB     uint8 // below the full power
+	coverageClass uint8 // 0 for that of GetSettings
+}
+
+func (r *Radio) configureChannel(channel *radio.ChannelInfo, limit reach) error {
+	settings := r.GetSettings(*channel)
+	settings.PowerDBm = max(settings.PowerDBm-float64(limit.backoffDB), 0)
+	settings.CoverageClass = min(settings.CoverageClass, cmp.Or(limit.coverageClass, math.MaxUint8))
+	return r.Device.Configure(settings)
 }
 
 // Validate returns the error of the first channel whose settings exceed the limits that it lists.

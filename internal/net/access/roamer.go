@@ -18,8 +18,8 @@ const (
 	solicitationInterval, joinTimeout = 60 * time.Millisecond, 400 * time.Millisecond
 	// A drone that has been silent for probeSilence has missed two beacons and is probed. After maxSilence it is given up.
 	probeSilence, maxSilence = 560 * time.Millisecond, 850 * time.Millisecond
-	// maxLoneSilence replaces maxSilence if no other drone is expected to give a link that is not weak.
-	maxLoneSilence = 2500 * time.Millisecond
+	// maxLoneSilence replaces maxSilence if no other drone is expected to have alternativeSNRDB, or as much as the present one.
+	maxLoneSilence, alternativeSNRDB = 2500 * time.Millisecond, 8
 	// leaveTime lets the notice to the old drone leave the radio's queue, which a change of channel discards.
 	leaveTime = 16 * time.Millisecond
 	// reviewInterval is the mean period at which a handheld compares its drone with the others.
@@ -28,7 +28,7 @@ const (
 	hysteresisDB = 3.5
 	// A review hands over with a probability that reaches 1 at this further gain. All handhelds of a crowd see the same
 	// outdated loads, so a gain in load must move only a few of them at a time.
-	certainSignalGainDB, certainLoadGainDB = 3, 60
+	certainSignalGainDB, certainLoadGainDB = 3, 15
 	// guessInterval is the least time between two handovers to drones whose SNR is guessed, or two scans away from a drone that reaches no other.
 	guessInterval = 8 * time.Second
 	// maxPostponement bounds how long a due handover waits for the link to become idle.
@@ -38,6 +38,8 @@ const (
 	// The first scan ends at a drone with firstScanSNRDB, less scanStepDB for each further channel. The drones need a few
 	// seconds to learn of each other, and a handshake on a weak link often fails.
 	firstScanSNRDB, scanStepDB = 16, 2.5
+	// The first maxPassiveScanCount channels are scanned without asking the drones for more power.
+	maxPassiveScanCount = 4
 	// maxStartTime bounds the search for the best drone, after which a handheld counts as settled.
 	maxStartTime = 8 * time.Second
 	// maxHandoverTime is for how long a handheld that has lost its link counts as handing over.
@@ -48,7 +50,8 @@ const (
 type Links interface {
 	// GetHeardTime returns the time of the latest packet of drone, if its link is up.
 	GetHeardTime(drone mesh.NodeID) (heardTime time.Duration, isUp bool)
-	// SolicitLink starts a handshake with drone. address is 0 if that is unknown.
+	// SolicitLink starts a handshake with drone. If address is 0, a broadcast asks for it, and for enough power.
+	// If drone is 0 too, that asks all drones for enough power.
 	SolicitLink(drone mesh.NodeID, address radio.Address)
 	// ProbeLink requests an answer from drone.
 	ProbeLink(drone mesh.NodeID)
@@ -83,7 +86,8 @@ type Roamer struct {
 
 	channel    *radio.ChannelInfo
 	listenTime time.Duration // from when the radio hears channel
-	scanIndex  int           // in radio.Channels
+	reach      reach
+	scanIndex  int // in radio.Channels
 
 	startTime        time.Duration
 	isSettled        bool          // a review has found no much stronger drone
@@ -104,11 +108,11 @@ func NewRoamer(environment *mesh.Environment, accessRadio Radio, links Links, ge
 	r := &Roamer{
 		environment: environment, radio: accessRadio, links: links, startTime: now,
 		deadline:   now + dwellTime + time.Duration(environment.Random.Float64()*float64(retuneTime)), // handhelds that start together join at different times
-		listenTime: now, scanIndex: -1, switchTime: mesh.Never, handoverDueTime: mesh.Never, postponedUntil: now, guessTime: now,
+		listenTime: now, solicitationTime: mesh.Never, scanIndex: -1, switchTime: mesh.Never, handoverDueTime: mesh.Never, postponedUntil: now, guessTime: now,
 	}
 	r.table = candidateTable{radio: &r.radio, getMotion: getMotion, connectedTime: now}
 	r.channel = &r.radio.Channels[environment.Random.IntN(len(r.radio.Channels))]
-	return r, r.radio.configureChannel(r.channel)
+	return r, r.radio.configureChannel(r.channel, reach{})
 }
 
 // IsSelected reports whether the handheld may have a link to drone.
@@ -138,6 +142,8 @@ func (r *Roamer) HandleAdvertisement(advertisement *Advertisement, reachableCoun
 	if !r.IsSelected(advertisement.Drone) {
 		return
 	}
+	r.selected.backoffDB = float64(advertisement.BackoffDB)
+	r.setReach(r.selectReach(now))
 	if !r.table.isOnIsland(r.selected) {
 		r.table.connectedTime, r.scanIndex = now, -1
 	}
@@ -176,6 +182,9 @@ func (r *Roamer) Tick() {
 		r.superviseLink(now)
 	case r.state == stateJoining:
 		r.advanceJoin(now)
+	case r.state == stateScanning && now >= r.solicitationTime:
+		r.solicitationTime = mesh.Never
+		r.links.SolicitLink(0, 0)
 	case now < r.deadline:
 	case r.state == stateLeaving:
 		r.startJoin(r.next, now)
@@ -188,6 +197,8 @@ func (r *Roamer) Tick() {
 		r.environment.WakeBy(r.switchTime)
 	case stateJoining:
 		r.environment.WakeBy(r.solicitationTime)
+	case stateScanning:
+		r.environment.WakeBy(min(r.deadline, r.solicitationTime))
 	default:
 		r.environment.WakeBy(r.deadline)
 	}
@@ -198,6 +209,7 @@ func (r *Roamer) selectDrone(c *candidate) {
 	r.selected, r.switchTime, r.handoverDueTime = c, mesh.Never, mesh.Never
 	if previous != nil && previous != c {
 		r.links.CloseLink(previous.Drone)
+		r.setReach(reach{})
 	}
 }
 
@@ -206,8 +218,12 @@ func (r *Roamer) changeChannel(channel *radio.ChannelInfo, now time.Duration) {
 		return
 	}
 	r.channel, r.listenTime = channel, now+retuneTime
-	if err := r.radio.configureChannel(channel); err != nil {
-		r.environment.Logger.Error("cannot change the access channel", "channel", channel.Number, "error", err)
+	r.configureRadio()
+}
+
+func (r *Roamer) configureRadio() {
+	if err := r.radio.configureChannel(r.channel, r.reach); err != nil {
+		r.environment.Logger.Error("cannot configure the access radio", "channel", r.channel.Number, "error", err)
 	}
 }
 
@@ -242,7 +258,10 @@ func (r *Roamer) scanChannel(now time.Duration) {
 	}
 	r.scanIndex = (r.scanIndex + 1) % len(r.radio.Channels)
 	r.changeChannel(&r.radio.Channels[r.scanIndex], now)
-	r.deadline = max(now, r.listenTime) + dwellTime
+	r.deadline, r.solicitationTime = max(now, r.listenTime)+dwellTime, mesh.Never
+	if r.latest != nil || r.scanCount > maxPassiveScanCount {
+		r.solicitationTime = max(now, r.listenTime)
+	}
 }
 
 func (r *Roamer) startJoin(c *candidate, now time.Duration) {
@@ -268,7 +287,11 @@ func (r *Roamer) advanceJoin(now time.Duration) {
 		r.findDrone(now)
 	case now >= r.solicitationTime:
 		r.solicitationTime = now + solicitationInterval
-		r.links.SolicitLink(r.selected.Drone, r.selected.address)
+		address := r.selected.address
+		if now >= r.deadline-joinTimeout+solicitationInterval { // the drone may be too quiet for its CTS to be heard
+			address = 0
+		}
+		r.links.SolicitLink(r.selected.Drone, address)
 	}
 }
 
@@ -287,6 +310,7 @@ func (r *Roamer) superviseLink(now time.Duration) {
 		r.selected.recordFailure(now)
 		r.findDrone(now)
 	case silence >= probeSilence:
+		r.setReach(reach{})
 		r.links.ProbeLink(r.selected.Drone)
 	case now >= r.deadline && isUp:
 		r.reviewDrone(now)
@@ -295,7 +319,7 @@ func (r *Roamer) superviseLink(now time.Duration) {
 
 func (r *Roamer) hasAlternative(now time.Duration) bool {
 	return slices.ContainsFunc(r.table.candidates, func(c *candidate) bool {
-		return c != r.selected && now >= c.retryTime && r.table.estimateSNR(c, now) >= min(r.selected.snrDB, weakSNRDB)
+		return c != r.selected && now >= c.retryTime && r.table.estimateSNR(c, now) >= min(r.selected.snrDB, alternativeSNRDB)
 	})
 }
 

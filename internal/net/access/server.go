@@ -17,9 +17,9 @@ const (
 	// switchDelay is how long a drone announces a change of channel. It must leave within a second of a radar notice.
 	switchDelay = 700 * time.Millisecond
 	// A drone has links to only a few others, so it learns of the rest of the nearest maxCellCount by gossip. A mesh
-	// beacon repeats gossipCellCount of them, or all during startDuration. A cell expires after cellLifetime.
-	maxCellCount, gossipCellCount = 18, 4
-	startDuration, cellLifetime   = 10 * time.Second, 12 * time.Second
+	// beacon repeats gossipCellCount of them, or all during startDuration and within changeGossipTime of a change of channel. A cell expires after cellLifetime.
+	maxCellCount, gossipCellCount                 = 30, 4
+	startDuration, changeGossipTime, cellLifetime = 10 * time.Second, 2500 * time.Millisecond, 12 * time.Second
 )
 
 // Neighborhood is what a Server knows of the swarm.
@@ -27,6 +27,8 @@ type Neighborhood interface {
 	GetMotion() *predict.Motion
 	// CountClients returns the number of handhelds that have a link to this drone.
 	CountClients() int
+	// GetWeakestSignal returns the lowest mean signal level of those handhelds in dBm, or +Inf if there is none.
+	GetWeakestSignal() float64
 	// IsReachable reports whether this drone has a route to drone.
 	IsReachable(drone mesh.NodeID) bool
 }
@@ -40,40 +42,57 @@ type Server struct {
 	channel    *radio.ChannelInfo // present, or announced until switchTime
 	switchTime time.Duration      // mesh.Never unless a change of channel is announced
 
+	isDeparting bool
+
+	reach reach
+	// The uplinks of the weakest client, and of the weakest handheld that has asked for a link, which counts until callerEndTime.
+	clientSNRDB, callerSNRDB float64
+	callerEndTime            time.Duration
+	planTime                 time.Duration // of the next review of the channel
+
 	survey         mesh.Channel
 	nextSurveyTime time.Duration
 	busyFraction   float64
 
-	cells       []Cell // of other drones
-	advertised  []Cell // scratch
-	startTime   time.Duration
-	gossipIndex int
+	cells             []Cell // of other drones
+	advertised        []Cell // scratch
+	startTime         time.Duration
+	gossipIndex       int
+	fullGossipEndTime time.Duration
 }
 
-// NewServer turns the radio on. Consecutive IDs get different channels, which needs neither a position nor a
-// neighbor. The choice cannot wait for those: a channel with radar detection is usable at once only at the start.
-func NewServer(environment *mesh.Environment, accessRadio Radio, neighborhood Neighborhood) (*Server, error) {
+// NewServer turns the radio on. droneCount is the size of the fleet.
+func NewServer(environment *mesh.Environment, accessRadio Radio, neighborhood Neighborhood, droneCount int) (*Server, error) {
 	s := &Server{environment: environment, radio: accessRadio, neighborhood: neighborhood, switchTime: mesh.Never, nextSurveyTime: environment.Clock.Now(), startTime: environment.Clock.Now()}
-	s.channel = &s.radio.Channels[environment.Self.ID.Index()%len(s.radio.Channels)]
-	return s, s.radio.configureChannel(s.channel)
+	s.channel = &s.radio.Channels[selectFirstChannel(environment.Self.ID.Index(), droneCount, len(s.radio.Channels))]
+	s.fullGossipEndTime = s.startTime + startDuration
+	s.callerEndTime, s.planTime = s.startTime+fullPowerTime, s.startTime+planDelay
+	return s, s.radio.configureChannel(s.channel, reach{})
 }
+
+// AnnounceDeparture makes the handhelds move to other drones.
+func (s *Server) AnnounceDeparture() { s.isDeparting = true }
 
 // Tick runs the timers.
 func (s *Server) Tick() {
 	now := s.environment.Clock.Now()
 	if s.radio.Device.TakeRadarNotice() {
 		s.environment.Counters["access_radar_notices"]++
-		s.announceSwitch(s.selectChannel(now), now)
+		channel, _ := s.selectChannel(now)
+		s.announceSwitch(channel, now)
 	}
 	if now >= s.switchTime {
 		s.switchTime, s.survey = mesh.Never, mesh.Channel{}
-		if err := s.radio.configureChannel(s.channel); err != nil {
-			s.environment.Logger.Error("cannot change the access channel", "channel", s.channel.Number, "error", err)
-		}
+		s.configureRadio()
 	}
 	if now >= s.nextSurveyTime {
 		s.nextSurveyTime = now + surveyInterval
 		s.sampleSurvey()
+		s.clientSNRDB = s.neighborhood.GetWeakestSignal() - getNoiseDBm(s.channel)
+		s.updateReach(now)
+	}
+	if now >= s.planTime && s.switchTime == mesh.Never {
+		s.reviewChannel(now)
 	}
 	s.environment.WakeBy(s.switchTime)
 }
@@ -86,28 +105,10 @@ func (s *Server) sampleSurvey() {
 	}
 }
 
-func (s *Server) announceSwitch(channel *radio.ChannelInfo, now time.Duration) {
-	if channel != nil {
-		s.channel, s.switchTime = channel, now+switchDelay
+func (s *Server) configureRadio() {
+	if err := s.radio.configureChannel(s.channel, s.reach); err != nil {
+		s.environment.Logger.Error("cannot configure the access radio", "channel", s.channel.Number, "error", err)
 	}
-}
-
-// selectChannel returns the channel without radar detection that the neighbors use least, or nil if there is none.
-func (s *Server) selectChannel(now time.Duration) (best *radio.ChannelInfo) {
-	cells, bestInterference := s.listNeighbors(now), math.Inf(1)
-	for offset := range s.radio.Channels { // drones that leave together break ties differently
-		channel := &s.radio.Channels[(s.environment.Self.ID.Index()+offset)%len(s.radio.Channels)]
-		interference := 0.0
-		for index := range cells {
-			if int(cells[index].Channel) == channel.Number {
-				interference += 1 / (cells[index].distanceM*cells[index].distanceM + flightHeightM*flightHeightM)
-			}
-		}
-		if !channel.HasRadarDetection && interference < bestInterference {
-			best, bestInterference = channel, interference
-		}
-	}
-	return best
 }
 
 func (s *Server) getDistance(cell *Cell, now time.Duration) float64 {
@@ -136,6 +137,9 @@ func (s *Server) HandleAdvertisement(advertisement *Advertisement) {
 func (s *Server) recordCell(cell *Cell) {
 	switch index := slices.IndexFunc(s.cells, func(known Cell) bool { return known.Drone == cell.Drone }); {
 	case index >= 0 && cell.Time > s.cells[index].Time:
+		if cell.Channel != s.cells[index].Channel {
+			s.fullGossipEndTime = max(s.fullGossipEndTime, cell.Time+changeGossipTime)
+		}
 		s.cells[index] = *cell
 	case index < 0 && cell.Drone != s.environment.Self.ID && cell.Drone.IsDrone():
 		s.cells = append(s.cells, *cell)
@@ -153,13 +157,13 @@ func (s *Server) GetAdvertisement(isForHandhelds bool) Advertisement {
 	}
 	status := Status{
 		Channel: uint8(s.channel.Number), ClientCount: uint8(min(s.neighborhood.CountClients(), math.MaxUint8)),
-		BusyPercent: uint8(100 * s.busyFraction),
+		BusyPercent: uint8(100 * s.busyFraction), IsDeparting: s.isDeparting,
 	}
-	advertisement := Advertisement{Cell: Cell{Drone: s.environment.Self.ID, Status: status, Motion: *s.neighborhood.GetMotion()}, Neighbors: s.advertised}
+	advertisement := Advertisement{Cell: Cell{Drone: s.environment.Self.ID, Status: status, Motion: *s.neighborhood.GetMotion()}, Neighbors: s.advertised, BackoffDB: s.reach.backoffDB}
 	if s.switchTime != mesh.Never {
 		advertisement.SwitchDelay = max(s.switchTime-now, 0)
 	}
-	if !isForHandhelds && now-s.startTime >= startDuration {
+	if !isForHandhelds && now >= s.fullGossipEndTime {
 		if s.gossipIndex >= len(s.advertised) {
 			s.gossipIndex = 0
 		}

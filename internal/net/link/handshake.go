@@ -262,6 +262,7 @@ func (h *handshaker) receiveInitiation(packet *radio.Packet) bool {
 		h.reportRevocation(id, packet.Source)
 		return false
 	}
+	h.observeCaller(id, packet)
 	if n.candidate == nil || !bytes.Equal(n.candidate.initiation, packet.Data) {
 		if !h.handshakeLimit.tryCharge(h.now, limiterBurst, handshakesPerSecond) {
 			return false
@@ -329,7 +330,11 @@ func (h *handshaker) sendSolicitation(address radio.Address) {
 // receiveSolicitation cannot loop: an initiator never answers with a solicitation.
 func (h *handshaker) receiveSolicitation(packet *radio.Packet) bool {
 	id := readSender(packet.Data)
-	if !h.isForOtherDrone(packet.Data) {
+	solicited := h.readSolicited(packet.Data)
+	if solicited == h.self || solicited == 0 {
+		h.observeCaller(id, packet)
+	}
+	if solicited == h.self {
 		h.requestHandshake(id, packet.Source)
 	}
 	return id != 0

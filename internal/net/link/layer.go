@@ -60,13 +60,14 @@ type Config struct {
 
 // localNode is the state that all parts of one Layer share.
 type localNode struct {
-	environment *mesh.Environment
-	keyring     *identity.Keyring
-	radio       radio.Radio
-	tuning      Tuning
-	handler     Handler
-	selector    Selector // nil if every neighbor gets a session
-	self        mesh.NodeID
+	environment    *mesh.Environment
+	keyring        *identity.Keyring
+	radio          radio.Radio
+	tuning         Tuning
+	handler        Handler
+	selector       Selector // nil if every neighbor gets a session
+	callerObserver func(signalDBm float64)
+	self           mesh.NodeID
 
 	meshFilter     MeshFilter
 	isMeshFiltered bool // a beacon has shown that the mesh channel is shared

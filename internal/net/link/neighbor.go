@@ -28,6 +28,8 @@ type Neighbor struct {
 	upTime  time.Duration
 	session *session // nil until the first handshake completes
 
+	meanSignalDBm float64
+
 	addresses         addressList
 	unansweredAddress *radio.Address // the destination of the latest initiation, until a response arrives
 
@@ -71,6 +73,7 @@ func (n *Neighbor) Describe(now time.Duration) mesh.Link {
 // recordPacket accounts for an authenticated packet that is not a replay, and was sent at timestamp.
 func (n *Neighbor) recordPacket(packet *radio.Packet, timestamp uint16) {
 	n.transport.recordArrival(packet, timestamp)
+	n.recordSignal(packet.SignalDBm)
 	n.heardTime, n.heardRunningTime, n.silentProbeCount = n.local.now, n.local.getRunningTime(), 0
 	if packet.HasSignal && packet.Role != radio.RoleThird {
 		n.signalSum += packet.SignalDBm

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"encoding/binary"
 	"time"
 
@@ -19,9 +20,10 @@ type Selector interface {
 // SetSelector makes a handheld ignore the drones that selector does not select.
 func (l *Layer) SetSelector(selector Selector) { l.selector = selector }
 
-// SolicitLink starts a handshake with drone. If its address is 0 for unknown, a broadcast asks for it.
+// SolicitLink starts a handshake with drone. If its address is 0, a broadcast asks for it. If drone is 0 too, the
+// broadcast only reaches the caller observers of all drones in range.
 func (l *Layer) SolicitLink(drone mesh.NodeID, address radio.Address) {
-	if n := l.table.neighbors[drone]; n != nil && (n.isUp || n.initiation != nil) {
+	if n := l.table.neighbors[drone]; n != nil && n.isUp {
 		return
 	}
 	if address != 0 {
@@ -33,9 +35,31 @@ func (l *Layer) SolicitLink(drone mesh.NodeID, address radio.Address) {
 	l.radio.Send(radio.BroadcastAccess, packet, radio.Marking{Kind: radio.KindHandshake, ControlBytes: len(packet)})
 }
 
-// isForOtherDrone reports whether a solicitation is one of SolicitLink that names another node.
-func (l *localNode) isForOtherDrone(solicitation []byte) bool {
-	return len(solicitation) >= senderHeaderBytes+4 && mesh.NodeID(binary.LittleEndian.Uint32(solicitation[senderHeaderBytes:])) != l.self
+// SetCallerObserver registers a function that takes the signal level of each handheld's unauthenticated request for a link.
+func (l *Layer) SetCallerObserver(observer func(signalDBm float64)) { l.callerObserver = observer }
+
+func (l *localNode) observeCaller(id mesh.NodeID, packet *radio.Packet) {
+	if l.callerObserver != nil && id.IsHandheld() && packet.HasSignal {
+		l.callerObserver(packet.SignalDBm)
+	}
+}
+
+// readSolicited returns the node that a solicitation is for, or 0 for all drones.
+func (l *localNode) readSolicited(solicitation []byte) mesh.NodeID {
+	if len(solicitation) < senderHeaderBytes+4 {
+		return l.self
+	}
+	return mesh.NodeID(binary.LittleEndian.Uint32(solicitation[senderHeaderBytes:]))
+}
+
+// GetMeanSignal returns the average signal level of the neighbor's recent packets in dBm, or 0 if there is none.
+func (n *Neighbor) GetMeanSignal() float64 { return n.meanSignalDBm }
+
+// recordSignal precedes the update of heardTime. A sample after a long silence replaces most of the average.
+func (n *Neighbor) recordSignal(signalDBm float64) {
+	weight := min(0.1+(n.local.now-n.heardTime).Seconds()/10, 0.5)
+	n.meanSignalDBm = cmp.Or(n.meanSignalDBm, signalDBm)
+	n.meanSignalDBm += weight * (signalDBm - n.meanSignalDBm)
 }
 
 // CloseLink ends the link and the session with id, and returns its datagrams to the Handler. It does not tell the

@@ -1,10 +1,12 @@
 package route
 
 import (
+	"math"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/wire"
+	"github.com/vuhara/swarmnet/internal/identity"
 	"github.com/vuhara/swarmnet/internal/net/access"
 	"github.com/vuhara/swarmnet/internal/net/link"
 	"github.com/vuhara/swarmnet/internal/net/predict"
@@ -35,7 +37,8 @@ func newAccessControl(config Config, router *Router) (a *accessControl, err erro
 	switch {
 	case config.AccessRadio == nil:
 	case config.Environment.Self.ID.IsDrone():
-		a.server, err = access.NewServer(config.Environment, *config.AccessRadio, a)
+		a.server, err = access.NewServer(config.Environment, *config.AccessRadio, a, countDrones(config.Keyring))
+		config.Link.SetCallerObserver(a.server.ObserveCaller)
 		router.parking.isAwaited = router.drone.isAwaitingNews
 	default:
 		a.roamer, err = access.NewRoamer(config.Environment, *config.AccessRadio, a, a.GetMotion)
@@ -135,6 +138,15 @@ func (a *accessControl) GetMotion() *predict.Motion {
 // CountClients implements access.Neighborhood.
 func (a *accessControl) CountClients() int { return len(a.neighbors.getHandhelds()) }
 
+// GetWeakestSignal implements access.Neighborhood.
+func (a *accessControl) GetWeakestSignal() float64 {
+	weakestDBm := math.Inf(1)
+	for _, up := range a.neighbors.getHandhelds() {
+		weakestDBm = min(weakestDBm, up.GetMeanSignal())
+	}
+	return weakestDBm
+}
+
 // IsReachable implements access.Neighborhood.
 func (a *accessControl) IsReachable(drone mesh.NodeID) bool { return a.router.IsReachable(drone) }
 
@@ -172,6 +184,13 @@ func (a *accessControl) AnnounceLeave(drone mesh.NodeID) {
 // CloseLink implements access.Links.
 func (a *accessControl) CloseLink(id mesh.NodeID) { a.neighbors.layer.CloseLink(id) }
 
+// AnnounceDeparture makes the handhelds that have a link to only this drone move to others.
+func (r *Router) AnnounceDeparture() {
+	if r.access.server != nil {
+		r.access.server.AnnounceDeparture()
+	}
+}
+
 // PostponeHandover implements mesh.Network.
 func (r *Router) PostponeHandover(duration time.Duration) {
 	if r.access.roamer != nil {
@@ -182,4 +201,12 @@ func (r *Router) PostponeHandover(duration time.Duration) {
 // IsHandingOver implements mesh.Network.
 func (r *Router) IsHandingOver() bool {
 	return r.access.roamer != nil && r.access.roamer.IsHandingOver()
+}
+
+// countDrones returns the number of consecutive IDs that were issued to drones.
+func countDrones(keyring *identity.Keyring) (count int) {
+	for id := mesh.DroneID(0); id.IsDrone() && (keyring.IsMember(id) || keyring.IsRevoked(id)); id++ {
+		count++
+	}
+	return count
 }

@@ -11,8 +11,11 @@ import (
 	"github.com/vuhara/swarmnet/internal/net/radio"
 )
 
-// accessCoverageClass covers 2,700 m, about the range of the slowest rate.
-const accessCoverageClass = 6
+const (
+	// accessCoverageClass covers 2,700 m, about the range of the slowest rate. Package access lowers it on shorter links.
+	accessCoverageClass       = 6
+	handheldRTSThresholdBytes = 1000
+)
 
 // newAccessRadio returns the access radio among devices, or nil if there is none.
 func newAccessRadio(self mesh.NodeID, devices []radio.Device, tuning WiFiTuning) (*access.Radio, error) {
@@ -24,8 +27,8 @@ func newAccessRadio(self mesh.NodeID, devices []radio.Device, tuning WiFiTuning)
 	if self.IsHandheld() {
 		key, overrides = "handheld", tuning.Handheld
 		overrides.Channel = cmp.Or(overrides.Channel, tuning.Access.Channel)
-		// Handhelds do not hear each other, so RTS and CTS protect all their unicasts.
-		overrides.RTSThresholdBytes = cmp.Or(overrides.RTSThresholdBytes, 1)
+		// Handhelds do not hear each other, so RTS and CTS protect their frames, except for those that are hardly longer than an RTS.
+		overrides.RTSThresholdBytes = cmp.Or(overrides.RTSThresholdBytes, handheldRTSThresholdBytes)
 	}
 	accessRadio := &access.Radio{Device: devices[index], Channels: devices[index].ListChannels(), GetSettings: overrides.getAccessSettings}
 	if overrides.Channel != 0 {

@@ -115,6 +115,7 @@ func (n *Drone) Tick() {
 // Drain makes the drone refuse new work and hand its copies over, as before a battery swap.
 func (n *Drone) Drain() {
 	n.isDraining = true
+	n.Router.AnnounceDeparture()
 	n.custody.Drain()
 	n.AllHands.Drain()
 }

@@ -62,8 +62,9 @@ func (f *fixture) getAccessChannel(id mesh.NodeID) uint16 {
 func TestHandheldsJoinADroneNearBy(t *testing.T) {
 	for name, c := range map[string]struct {
 		wrapNavigator func(mesh.NodeID, geo.Navigator) geo.Navigator
+		rank          int // among the handhelds, by their distance from their drone
 		maxDistanceM  float64
-	}{"with GPS": {nil, 900}, "without GPS": {RemoveFix, 1800}} {
+	}{"with GPS": {nil, 29, 900}, "without GPS": {RemoveFix, 20, 1100}} {
 		f := newAccessFixture(t, 2400, stationaryDrones, "{name: team, count: 30}", c.wrapNavigator)
 		f.Run(5 * time.Second)
 		f.waitUntil(2*time.Second, "link of every handheld", func() bool { return f.countClients()[0] == 0 })
@@ -74,9 +75,12 @@ func TestHandheldsJoinADroneNearBy(t *testing.T) {
 		}
 		assert.Len(t, channels, len(f.drones), name)
 		assert.Equal(t, len(f.handhelds), clientCount, "%s: a drone has no link to another's handhelds", name)
+		var distancesM []float64
 		for _, handheld := range f.handhelds {
-			assert.Less(t, f.GetPosition(handheld.id).Distance(f.GetPosition(f.findDroneOf(handheld.id))), c.maxDistanceM, name)
+			distancesM = append(distancesM, f.GetPosition(handheld.id).Distance(f.GetPosition(f.findDroneOf(handheld.id))))
 		}
+		slices.Sort(distancesM)
+		assert.Less(t, distancesM[c.rank], c.maxDistanceM, name)
 	}
 }
 
@@ -156,6 +160,25 @@ func TestHandheldLeavesADroneThatHasLostTheMesh(t *testing.T) {
 	f.waitUntil(15*time.Second, "link to the isolated drone", func() bool { return f.findDroneOf(sender) == isolated })
 	f.FilterPacket = dropMeshPackets
 	f.waitUntil(30*time.Second, "link to another drone", func() bool { return !slices.Contains([]mesh.NodeID{0, isolated}, f.findDroneOf(sender)) })
+}
+
+func TestHandheldsLeaveADrainingDrone(t *testing.T) {
+	f := newAccessFixture(t, 1800, stationaryDrones, tenHandhelds, nil)
+	f.Run(5 * time.Second)
+	draining := f.findDroneOf(sender)
+	f.GetDrone(draining).Drain()
+	f.waitUntil(3*time.Second, "link to another drone", func() bool { counts := f.countClients(); return counts[0]+counts[draining] == 0 })
+}
+
+func TestDistantHandheldFindsADroneThatHasReducedItsPower(t *testing.T) {
+	f := newAccessFixture(t, 3000, "{name: fleet, count: 4, speed_mps: [0, 0], region: [0, 0, 200, 200]}",
+		"{name: distant, count: 1, placement: {kind: point, at: [2100, 100], radius_m: 1}}", nil)
+	f.Kill(sender)
+	f.Run(10 * time.Second)
+	f.Restart(scenario.DiskSame, sender)
+	f.waitUntil(10*time.Second, "link", func() bool { return f.findDroneOf(sender) != 0 })
+	f.Run(10 * time.Second)
+	assert.NotZero(t, f.findDroneOf(sender))
 }
 
 func TestCrowdSpreadsOverSeveralDrones(t *testing.T) {

@@ -1,0 +1,70 @@
+package access
+
+import (
+	"math"
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/net/radio"
+)
+
+// Drones hear each other in free space and with two good antennas, so one at full power drowns the handhelds of every
+// cell on its channel within several kilometers. It therefore sends only as loudly as its weakest client needs.
+// See journal/access-power.md.
+const (
+	// targetSNRDB is what the weakest client gets, within maxBackoffDB of the full power.
+	targetSNRDB, maxBackoffDB = 8, 10
+	// A handheld that asks for a link counts as a client for callerLifetime.
+	callerLifetime = 700 * time.Millisecond
+	// fullPowerTime after the start lets the handhelds that start at the same time find the drone.
+	fullPowerTime = 4 * time.Second
+)
+
+// getCoverageClass returns the class that covers distanceM. Each class lengthens the slot, and so every back-off, by 3 µs.
+func getCoverageClass(distanceM float64) uint8 {
+	return uint8(min(max(math.Ceil(distanceM/radio.CoverageClassM), 1), math.MaxUint8))
+}
+
+// getMaxDistance returns the longest distance at which a link on channel plausibly has snrDB.
+func getMaxDistance(channel *radio.ChannelInfo, snrDB float64) float64 {
+	const maxFadingGainDB = 6
+	return math.Pow(10, (getSNRAt1M(channel)-snrDB+maxFadingGainDB)/(10*pathLossExponent))
+}
+
+// ObserveCaller takes the signal level of a handheld's unauthenticated request for a link, and extends the reach if that needs it.
+func (s *Server) ObserveCaller(signalDBm float64) {
+	now, snrDB := s.environment.Clock.Now(), signalDBm-getNoiseDBm(s.channel)
+	if now >= s.callerEndTime || snrDB < s.callerSNRDB {
+		s.callerSNRDB, s.callerEndTime = snrDB, max(s.callerEndTime, now+callerLifetime)
+	}
+	s.updateReach(now)
+}
+
+// updateReach does nothing while a change of channel is announced, because s.channel is then the future one.
+func (s *Server) updateReach(now time.Duration) {
+	snrDB := s.clientSNRDB // the path loss is the same in both directions
+	if now < s.callerEndTime {
+		snrDB = min(snrDB, s.callerSNRDB)
+	}
+	selected := reach{uint8(min(max(snrDB-targetSNRDB, 0), maxBackoffDB)), getCoverageClass(getMaxDistance(s.channel, snrDB))}
+	if selected != s.reach && s.switchTime == mesh.Never {
+		s.reach = selected
+		s.configureRadio()
+	}
+}
+
+// selectReach keeps the full power. A quieter handheld loses more to other cells than it spares them.
+func (r *Roamer) selectReach(now time.Duration) reach {
+	const marginM = 100
+	if own := r.table.getMotion(); own.Valid && r.selected.Motion.Valid {
+		return reach{coverageClass: getCoverageClass(math.Hypot(getSeparation(own, &r.selected.Motion, now), flightHeightM) + marginM)}
+	}
+	return reach{coverageClass: getCoverageClass(getMaxDistance(r.channel, r.selected.snrDB))}
+}
+
+func (r *Roamer) setReach(selected reach) {
+	if selected != r.reach {
+		r.reach = selected
+		r.configureRadio()
+	}
+}
