@@ -45,3 +45,13 @@ func TestCollectionOutlastsTheHoldsOfALongPath(t *testing.T) {
 	s.waitUntil(time.Minute, "the sender has every receipt", func() bool { return sent.pending.countHandhelds() == 1 })
 	require.True(t, s.drones[0].entries.Get(sent.ID).isCollecting())
 }
+
+func TestMaydayOvertakesBatchesThatDoNotArrive(t *testing.T) {
+	s := newLine(t, 6, 6, 0)
+	s.Hold, s.isRepairStuck = 200*time.Millisecond, true
+	s.Filter = func(datagram harness.Datagram) bool {
+		return datagram.Class == mesh.ClassUrgent || datagram.Destination.IsHandheld()
+	}
+	sent := s.publishEntry(0, PriorityMayday, 200, false)
+	s.waitUntil(5*batchTimeout, "the last handheld has it", func() bool { return s.handhelds[5].hasReceived(sent.ID) })
+}

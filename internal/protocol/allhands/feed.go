@@ -36,8 +36,8 @@ type feed struct {
 	timer  timer.Timer
 	// hasRequests reports that requested entries are still queued.
 	hasRequests bool
-	// hasConfirmations reports that an entry in queueUrgent asks for a confirmation, which its sender awaits.
-	hasConfirmations bool
+	// isAwaited reports that an entry in queueUrgent cannot wait for a batch: it asks for a confirmation, or its batch is late.
+	isAwaited bool
 }
 
 // floodEntry queues e for every neighboring drone. When its turn comes, it is skipped for those that others cover.
@@ -85,7 +85,7 @@ func (l *Log) queueEntry(peer mesh.NodeID, e *entry, flags recordFlags) {
 		queue = &current.queues[queueRequestedUrgent]
 	} else if isUrgent {
 		queue = &current.queues[queueUrgent]
-		current.hasConfirmations = current.hasConfirmations || flags.has(flagConfirmation)
+		current.isAwaited = current.isAwaited || flags.has(flagConfirmation)
 	}
 	queue.Set(e, queue.Get(e)|flags)
 }
@@ -105,17 +105,20 @@ func (l *Log) serveFeed(f *feed) {
 		return
 	}
 	classes := [queueCount]mesh.Class{queueUrgent: mesh.ClassUrgent, queueRequestedUrgent: mesh.ClassRepair, queueOrdinary: mesh.ClassMessage}
-	if !f.hasConfirmations {
+	if !f.isAwaited {
 		classes[queueUrgent] = l.selectFloodClass(&link)
 	}
 	for index, class := range classes {
 		if f.queues[index].Len() > 0 {
-			l.serveQueue(f.peer, &f.queues[index], class)
+			forwarded := l.serveQueue(f.peer, &f.queues[index], class)
 			l.batcher.flushBatches()
+			if index == queueUrgent && class != mesh.ClassUrgent && len(forwarded) > 0 {
+				l.escalateIfLate(f.peer, forwarded)
+			}
 		}
 	}
 	f.hasRequests = f.hasRequests && f.countEntries() > 0
-	f.hasConfirmations = f.hasConfirmations && f.queues[queueUrgent].Len() > 0
+	f.isAwaited = f.isAwaited && f.queues[queueUrgent].Len() > 0
 	switch {
 	case f.countEntries() > 0:
 		l.timers.ScheduleAfter(&f.timer, mesh.TickInterval)
@@ -126,11 +129,12 @@ func (l *Log) serveFeed(f *feed) {
 	}
 }
 
-func (l *Log) serveQueue(peer mesh.NodeID, queue *ordered.Map[*entry, recordFlags], class mesh.Class) {
-	backlogBytes, hasHeader := l.network.GetBacklog(peer, class), false
+// serveQueue returns the entries that it has sent to a drone.
+func (l *Log) serveQueue(peer mesh.NodeID, queue *ordered.Map[*entry, recordFlags], class mesh.Class) (forwarded []*entry) {
+	backlogBytes := l.network.GetBacklog(peer, class)
 	for e, flags := range queue.All() {
 		if backlogBytes >= maxBacklogBytes {
-			return
+			break
 		}
 		queue.Delete(e)
 		switch {
@@ -140,13 +144,14 @@ func (l *Log) serveQueue(peer mesh.NodeID, queue *ordered.Map[*entry, recordFlag
 			flags |= selectFlag(l.IsDelivered(e.Predecessor, peer), flagPredecessorDelivered) | selectFlag(e.isUrgent(), flagUrgent)
 			backlogBytes += l.sendRecord(peer, class, &record{kind: kindDelivery, flags: flags, Entry: e.Entry, age: l.getAge(e)})
 		case peer.IsDrone() && (flags != 0 || !slices.Contains(e.covered, peer)):
-			if !hasHeader {
+			if len(forwarded) == 0 {
 				l.sendCovered(peer, class)
 			}
-			hasHeader = true
+			forwarded = append(forwarded, e)
 			l.environment.Counters["all_hands_forwards"]++
 			flags |= selectFlag(e.isDurable, flagDurable) | selectFlag(e.isCollecting(), flagCollecting)
 			backlogBytes += l.sendRecord(peer, class, &record{kind: kindEntry, flags: flags, Entry: e.Entry, age: l.getAge(e), pending: e.pending})
 		}
 	}
+	return forwarded
 }

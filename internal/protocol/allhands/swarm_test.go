@@ -24,6 +24,8 @@ type swarm struct {
 	capacityBytes int
 	drones        []*testDrone
 	handhelds     []*testHandheld
+	// isRepairStuck makes the links between drones report every ClassRepair datagram as unacknowledged.
+	isRepairStuck bool
 }
 
 type testDrone struct {
@@ -64,6 +66,10 @@ func (n testNetwork) AppendAnchored(handhelds []mesh.Peer) []mesh.Peer {
 
 func (n testNetwork) IsReachable(id mesh.NodeID) bool {
 	return id.IsDrone() || id.Index() < len(n.swarm.handhelds) && len(n.swarm.handhelds[id.Index()].Network.GetDroneLinks()) > 0
+}
+
+func (n testNetwork) HasUnacknowledged(peer mesh.NodeID, class mesh.Class, _ time.Duration) bool {
+	return n.swarm.isRepairStuck && class == mesh.ClassRepair && peer.IsDrone()
 }
 
 func (testNetwork) GetPartition(mesh.NodeID) mesh.NodeID { return 0 }
