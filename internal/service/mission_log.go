@@ -42,6 +42,7 @@ func (l *MissionLog) startReplica() {
 	l.replica = replica.New(replica.Config{
 		Environment: l.member.Environment, Network: l.member.Network, Store: l.member.Store, Signer: l.member.Signer,
 		GetRoster: l.handheld.GetRoster, After: l.service.config.Loop.After, Acknowledge: l.acknowledgeInbox, GetPersonID: l.handheld.Phones.getPersonID,
+		GetPathDelay: l.member.Messages.GetFeedbackTimeout,
 		Send: func(request message.Request, options replica.Options) {
 			request.Recipients = slices.DeleteFunc(slices.Clone(request.Recipients), func(id mesh.NodeID) bool { return !l.handheld.GetRoster().IsEnrolled(id) })
 			l.handheld.Outbox.appendPosted(postedMessage{request, options, func(SendResult) {}}) // the mayday stays open, and its sender sees that

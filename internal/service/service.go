@@ -82,6 +82,7 @@ type Messages interface {
 	Acknowledge(reader string, cursor uint64)
 	GetReadCursor(reader string) uint64
 	GetInboxRange() (evicted, last uint64)
+	GetFeedbackTimeout() time.Duration
 }
 
 // Links is the part of route.Router that the service uses.

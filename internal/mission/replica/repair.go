@@ -53,7 +53,8 @@ func (r *Replica) startRepair() {
 	p := &r.repair
 	p.syncer = setsync.NewSyncer(setsync.Config{
 		Environment: r.config.Environment, Timeout: time.Second, GetSet: r.getSharedSet, OnDifference: r.handleDifference, OnDone: r.handleComparison,
-		Send: func(peer mesh.NodeID, packet []byte) { r.sendPacket(peer, append([]byte{kindCompare}, packet...)) },
+		Send:         func(peer mesh.NodeID, packet []byte) { r.sendPacket(peer, append([]byte{kindCompare}, packet...)) },
+		GetPathDelay: func(mesh.NodeID) time.Duration { return r.config.GetPathDelay() },
 		IsBusy: func(peer mesh.NodeID) bool {
 			current := p.sessions.Get(peer)
 			return current == nil || len(current.missing)+len(current.surplus) > maxBatchCount
@@ -110,7 +111,8 @@ func (r *Replica) listTeamMates(contacts *roster.Roster) []mesh.NodeID {
 func (r *Replica) scheduleRounds() {
 	p, now, contacts := &r.repair, r.getNow(), r.config.GetRoster()
 	hadLink, previous := p.hasLink, p.membership
-	if p.hasLink = len(r.config.Network.GetDroneLinks()) > 0; !p.hasLink {
+	// A handover loses no message, so it needs no comparison.
+	if p.hasLink = len(r.config.Network.GetDroneLinks()) > 0 || hadLink && r.config.Network.IsHandingOver(); !p.hasLink {
 		return
 	}
 	posts, interval := contacts.ListCommandPosts(), r.getRoundInterval()

@@ -34,6 +34,7 @@ type Network interface {
 	Handle(protocol mesh.Protocol, handler mesh.Handler)
 	Send(destination mesh.NodeID, protocol mesh.Protocol, class mesh.Class, payload []byte) bool
 	GetDroneLinks() []mesh.Link
+	IsHandingOver() bool
 }
 
 // Config holds the dependencies of a Replica.
@@ -51,6 +52,8 @@ type Config struct {
 	Send func(request message.Request, options Options)
 	// GetPersonID returns the event.Event.PersonID with which phone was last paired.
 	GetPersonID func(phone string) uint64
+	// GetPathDelay returns the measured round trip of a long path, by which the timeouts of the repair grow.
+	GetPathDelay func() time.Duration
 }
 
 // Change says that an event or its body is new.

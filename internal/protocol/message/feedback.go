@@ -54,6 +54,9 @@ func (p *port) getFeedbackTimeout(isUrgent bool) time.Duration {
 	return min(timeout, maxFeedbackTimeout)
 }
 
+// GetFeedbackTimeout returns the measured bound on the round trip of an ordinary datagram, or 0 if nothing is measured.
+func (e *Endpoint) GetFeedbackTimeout() time.Duration { return e.port.getFeedbackTimeout(false) }
+
 // getTimeout returns the time within which any node of the swarm answers an ordinary datagram.
 func (p *port) getTimeout() time.Duration {
 	return max(p.getPath().timeout, p.getFeedbackTimeout(false))

@@ -33,7 +33,8 @@ type mission struct {
 	erasedSent  []message.Status // they are on the drones
 	isDelivered map[deliveryKey]bool
 	// radio is nil while no handheld has a link. It is replaced and never modified.
-	radio atomic.Pointer[radio]
+	radio         atomic.Pointer[radio]
+	isHandingOver atomic.Bool // the handhelds without a link
 	// checkDatagram, if it is set, sees each datagram that arrives, and reports whether it is lost instead.
 	checkDatagram func(origin, destination mesh.NodeID, payload []byte) (isLost bool)
 }

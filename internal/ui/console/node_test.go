@@ -51,8 +51,8 @@ func (p *commandPost) startProcess() {
 	started.replica = replica.New(replica.Config{
 		Environment: started.environment, Network: started, Store: started, Signer: started, GetRoster: p.GetRoster, After: started.after,
 		Acknowledge: func(cursor uint64) bool { p.acknowledged = cursor; return true },
-		GetPersonID: p.getPersonID,
-		Send:        func(request message.Request, options replica.Options) { _, _ = p.send(request, options) },
+		GetPersonID: p.getPersonID, GetPathDelay: func() time.Duration { return 0 },
+		Send: func(request message.Request, options replica.Options) { _, _ = p.send(request, options) },
 	})
 	started.replica.RaiseCursor(uint64(len(p.inbox)))
 	for _, delivery := range p.inbox[min(int(max(p.acknowledged, p.deletedCursor)), len(p.inbox)):] {
@@ -104,6 +104,8 @@ func (r *process) GetDroneLinks() []mesh.Link {
 	}
 	return []mesh.Link{{BytesPerSecond: 2.5e6}}
 }
+
+func (r *process) IsHandingOver() bool { return r.p.network != nil && r.p.network.isHandingOver.Load() }
 
 func (r *process) HasLostWrites() bool { return false }
 
