@@ -47,9 +47,12 @@ func (d *droneRole) locateHandheld(n *neighbor, preferred preferences, now time.
 		motion = d.neighbors.locator.getMotion(now)
 	}
 	n.isAnchor = anchor == d.routes.self
-	d.directory.observeLocation(n.id, location{time: toLocationTime(now), cell: newCell(motion.Position), anchor: uint16(anchor), hasPosition: motion.Valid})
+	d.directory.observeLocation(n.id, location{time: toLocationTime(now), cell: newCell(motion.Position), anchor: uint16(anchor), epoch: n.epoch, hasPosition: motion.Valid})
 	if known := d.directory.getRecord(n.id); known != nil {
 		known.preferred = preferred
+		if n.isAnchor && n.motion.Valid && known.hasMoved() {
+			d.directory.queueNews(n.id, known, 0)
+		}
 	}
 }
 
@@ -57,7 +60,7 @@ func (d *droneRole) locateHandheld(n *neighbor, preferred preferences, now time.
 // It also stands in for an anchor that has become unreachable, without waiting for the handheld's next beacon.
 func (d *droneRole) reviewRecords(now time.Duration) {
 	timeout := toLocationTime(absenceTimeout)
-	d.unheard = d.unheard[:0]
+	d.unheard, d.directory.registrar.anchored = d.unheard[:0], d.directory.registrar.anchored[:0]
 	for index := range d.directory.records {
 		id, known := mesh.HandheldID(index), &d.directory.records[index]
 		isUsable := d.directory.isUsable(known.location)
@@ -68,7 +71,7 @@ func (d *droneRole) reviewRecords(now time.Duration) {
 		switch {
 		case isUnheard && toLocationTime(now)-known.time >= timeout && now-known.linkDownTime >= absenceTimeout:
 			// The mark is dated soon after the last observation here, so that any later one elsewhere overrides it.
-			d.directory.observeLocation(id, location{time: known.time + timeout/2, anchor: known.anchor, isAbsent: true})
+			d.directory.observeLocation(id, location{time: known.time + timeout/2, anchor: known.anchor, epoch: known.epoch, isAbsent: true})
 			d.environment.Counters["route_absences_declared"]++
 		case isUsable && !known.wasUsable:
 			for _, observer := range d.reachableObservers {
@@ -80,7 +83,26 @@ func (d *droneRole) reviewRecords(now time.Duration) {
 			}
 		}
 		known.wasUsable = isUsable
+		if known.getAnchor() == d.routes.self {
+			d.directory.publishRecord(id, known)
+		}
 	}
+}
+
+// findTarget returns the drone toward which the datagram of q travels, the cost from there, and the drones that may deliver it instead.
+func (d *droneRole) findTarget(q *query) (target mesh.NodeID, exitCost float64, preferred []uint16) {
+	if !q.destination.IsHandheld() {
+		return q.destination, 0, nil
+	}
+	if target, _ = d.directory.findRendezvous(q.destination, q.visitCount); target == 0 {
+		target = d.directory.getLocation(q.destination).getAnchor()
+	}
+	// Each attempt is a detour, so the limit ends the search for a handheld that has vanished.
+	known := d.directory.getRecord(q.destination)
+	if known != nil && !known.isAbsent && q.detourCount < preferredCount && (target == d.routes.self || d.neighbors.getNeighbor(q.destination) != nil) {
+		preferred = known.preferred[:]
+	}
+	return target, lastHopCost, preferred
 }
 
 // AppendAnchored appends the neighboring handhelds whose anchor is this drone, or for whose unreachable anchor it stands in.

@@ -1,7 +1,6 @@
 package route
 
 import (
-	"math"
 	"testing"
 	"time"
 
@@ -15,7 +14,9 @@ import (
 
 // copyRecords copies all records of one directory to another, at each one's local time.
 func copyRecords(from, to *directory, fromTime, toTime time.Duration) {
-	to.readRecords(wire.NewReader(from.appendRecords(nil, math.MaxInt, math.MaxInt, fromTime)), toTime)
+	for index := range from.records {
+		to.readRecords(wire.NewReader(from.appendRecord(nil, mesh.HandheldID(index), fromTime)), kindNews, from.routes.self, toTime)
+	}
 }
 
 func newTestDirectory(t *testing.T) *directory {
@@ -52,15 +53,6 @@ func TestCirculatingRecordNeverBecomesNewer(t *testing.T) {
 	known := a.getLocation(id)
 	require.NotZero(t, known.anchor)
 	require.Zero(t, known.time)
-}
-
-func TestSimultaneousObservationsDoNotCorrectEachOtherForEver(t *testing.T) {
-	id, a, b := mesh.HandheldID(0), newTestDirectory(t), newTestDirectory(t)
-	a.observeLocation(id, newLocation(1, geo.Point{}, 0))
-	b.observeLocation(id, newLocation(2, geo.Point{}, 0))
-	a.appendRecords(nil, math.MaxInt, 0, 0)
-	copyRecords(b, a, 0, 0)
-	require.Empty(t, a.changes)
 }
 
 func TestRelayCannotReadOrAlterABody(t *testing.T) {

@@ -1,115 +1,74 @@
 package route
 
 import (
-	"math"
+	"math/rand/v2"
 	"time"
 
-	"github.com/vuhara/swarmnet/internal/base/geo"
+	"golang.org/x/time/rate"
+
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/wire"
 )
 
+// The directory maps each handheld to its anchor. Two rendezvous drones (ring.go) have each record, because the anchor
+// registers it there (registration.go), and a drone asks them when its own record is of no use (lookup.go). That is
+// sufficient for delivery. Every other record is a cache that saves the detour: envelopes fill it, and news of the
+// changes near by (news.go).
+
 const (
-	// cellMetres is the resolution of a directory position. Positions reach 524 km from the origin.
-	cellMetres = 16
-	// locationTimeUnit is the resolution of a location's age. Each hop also adds one unit.
-	locationTimeUnit = 100 * time.Millisecond
-	// maxRoundTripAge is the most age that a location gains on its way to a neighbor and back, in locationTimeUnit: one for each
-	// hop and one for rounding.
-	maxRoundTripAge = 3
-	// maxLocationAge caps an age on the wire, in locationTimeUnit: about 19 days.
-	maxLocationAge = 1 << 24
-	// changeRepeatCount further beacons repeat a change, so that it crosses a weak link that is the only path.
-	changeRepeatCount = 3
 	// maxHandheldCount bounds the directory.
 	maxHandheldCount = 1 << 18
+	// protocolDirectory carries the directory's datagrams between drones.
+	protocolDirectory mesh.Protocol = 0
 )
 
-// cell is a position in units of cellMetres.
-type cell struct{ x, y int16 }
-
-func newCell(p geo.Point) cell {
-	quantize := func(metres float64) int16 {
-		return int16(max(math.MinInt16, min(math.Round(metres/cellMetres), math.MaxInt16)))
-	}
-	return cell{quantize(p.X), quantize(p.Y)}
-}
-
-func (c cell) getPoint() geo.Point {
-	return geo.Point{X: float64(c.x) * cellMetres, Y: float64(c.y) * cellMetres}
-}
-
-// location is one observation of a handheld. Locations are ordered by age and not by a sequence number or
-// the time of day, so a restart or a wrong clock cannot leave an outdated one in force.
-type location struct {
-	time        int32 // local time of the observation, in locationTimeUnit
-	cell        cell
-	anchor      uint16 // ID of the drone to which its datagrams go; zero if the handheld is unknown
-	hasPosition bool
-	isAbsent    bool // the anchor has lost the handheld
-}
-
-func toLocationTime(t time.Duration) int32 { return int32(t / locationTimeUnit) }
-
-func (l location) getAnchor() mesh.NodeID { return mesh.NodeID(l.anchor) }
-
-// The flags beside an encoded age.
+// The first byte of a datagram of protocolDirectory. A record is a handheld's index and its location.
 const (
-	flagAbsent = 1 << iota
-	flagPosition
-	locationFlagCount = iota
+	kindRecords      byte = iota + 1 // records: an answer, or a notice of a change
+	kindRegistration                 // records, from their anchor to a rendezvous drone
+	kindLookup                       // indexes of handhelds, to a rendezvous drone
+	kindNews                         // records that the neighbor passes on
+	kindCopyRequest                  // whether it is for the origin's records as a rendezvous drone, or else for its vicinity
 )
-
-// appendLocation encodes l, which may be unknown.
-func appendLocation(buffer wire.Buffer, l location, now time.Duration) wire.Buffer {
-	buffer = buffer.Node(l.getAnchor())
-	if l.anchor == 0 {
-		return buffer
-	}
-	field := int(min(max(toLocationTime(now)-l.time, 0), maxLocationAge)) << locationFlagCount
-	if l.isAbsent {
-		field |= flagAbsent
-	}
-	if !l.hasPosition {
-		return buffer.Size(field)
-	}
-	return buffer.Size(field | flagPosition).Int(int64(l.cell.x)).Int(int64(l.cell.y))
-}
-
-func readLocation(reader *wire.Reader, now time.Duration) location {
-	l := location{anchor: uint16(reader.Count(int(mesh.MaxDroneID)))}
-	if l.anchor == 0 {
-		return l
-	}
-	field := reader.Size()
-	l.time = toLocationTime(now) - int32(min(field>>locationFlagCount, maxLocationAge)) - 1
-	l.isAbsent, l.hasPosition = field&flagAbsent != 0, field&flagPosition != 0
-	if l.hasPosition {
-		l.cell = cell{int16(reader.Int()), int16(reader.Int())}
-	}
-	return l
-}
 
 // record is the directory entry of one handheld.
 type record struct {
 	location
+	announced    announcement
+	registration registration  // if this drone is the anchor
 	preferred    preferences   // as of the handheld's latest beacon that this drone received
 	linkDownTime time.Duration // when this drone last lost its link to the handheld
-	changeTime   int32         // location.time of the first observation with the current anchor and absence
-	isQueued     bool
-	wasUsable    bool // at the latest review
+	isNews       bool          // the anchor or the absence has changed since it was announced
+	wasUsable    bool          // at the latest review
 }
 
-// directory is a drone's record of every handheld's last known anchor and position. Each drone announces a
-// change of anchor in several beacons, and repeats all records in a slow rotation, which repairs losses.
+// directory is a drone's record of the last known anchor and position of the handhelds that it has heard of.
 type directory struct {
-	routes  *routeTable
-	records []record                 // indexed by NodeID.Index
-	count   int                      // of known records
-	changes []int                    // indexes of the records to announce, each at most once
-	repeats [changeRepeatCount][]int // indexes of the changes in the latest beacons, newest first
-	cursor  int                      // of the rotation
-	replay  replay
+	environment *mesh.Environment
+	neighbors   *neighborTable
+	forwarder   *forwarder
+	routes      *routeTable
+
+	records []record // indexed by NodeID.Index
+	count   int      // of known records
+
+	ring      ring
+	news      news
+	registrar registrar
+	lookups   lookups
+}
+
+// start initializes d and registers its handler.
+func (d *directory) start(environment *mesh.Environment, neighbors *neighborTable, forwarder *forwarder, routes *routeTable) {
+	now := environment.Clock.Now()
+	*d = directory{
+		environment: environment, neighbors: neighbors, forwarder: forwarder, routes: routes,
+		ring:      ring{drones: []mesh.NodeID{routes.self}, changeTime: now},
+		news:      news{random: rand.New(rand.NewPCG(environment.Random.Uint64(), 0))},
+		registrar: registrar{sendTime: now, nextRefreshTime: now + minRefreshPeriod},
+		lookups:   lookups{noticeLimiter: rate.NewLimiter(rate.Every(noticeInterval), noticeBurst)},
+	}
+	forwarder.Handle(protocolDirectory, d.handleDatagram)
 }
 
 // getRecord returns the record of id, or nil if id is unknown.
@@ -136,16 +95,20 @@ func (d *directory) isUsable(l location) bool {
 	return !l.isAbsent && d.routes.isReachable(l.getAnchor())
 }
 
-// observeLocation merges an observation of id, and queues the record if its anchor or absence changes.
-// It also queues a record that contradicts an older observation, in order to correct the drone that announced that one.
-func (d *directory) observeLocation(id mesh.NodeID, observed location) {
+// canHaveRecord reports whether id is a handheld of the mission.
+func (d *directory) canHaveRecord(id mesh.NodeID) bool {
+	return id.IsHandheld() && !id.IsCamera() && id.Index() < maxHandheldCount && d.routes.isMember(id)
+}
+
+// observeLocation merges an observation of id. It reports whether the record differs and would replace the observation at its source.
+func (d *directory) observeLocation(id mesh.NodeID, observed location) (isOutdated bool) {
 	if observed.anchor == 0 {
-		return
+		return false
 	}
 	known := d.getRecord(id)
 	if known == nil {
-		if !id.IsHandheld() || id.Index() >= maxHandheldCount || !d.routes.isMember(id) {
-			return
+		if !d.canHaveRecord(id) {
+			return false
 		}
 		d.records, d.count = growSlice(d.records, id.Index()+1), d.count+1
 		known = &d.records[id.Index()]
@@ -156,73 +119,120 @@ func (d *directory) observeLocation(id mesh.NodeID, observed location) {
 		known.cell, known.hasPosition = observed.cell, true
 	}
 	isDifferent := observed.anchor != known.anchor || observed.isAbsent != known.isAbsent
-	if isDifferent && !known.isQueued && (isNewer || d.hasSlowRotation() && d.canCorrect(observed, known.location)) {
-		d.changes, known.isQueued = append(d.changes, id.Index()), true
-	}
 	if !isNewer {
-		return
+		return isDifferent && d.canCorrect(observed, known.location)
 	}
-	known.time, known.anchor, known.isAbsent = max(known.time, observed.time), observed.anchor, observed.isAbsent
-	if isDifferent {
-		known.changeTime = known.time
+	previous := known.location
+	known.time, known.anchor, known.epoch, known.isAbsent = max(known.time, observed.time), observed.anchor, observed.epoch, observed.isAbsent
+	known.isNews = known.isNews || isDifferent
+	if isDifferent && known.getAnchor() == d.routes.self {
+		d.resetRegistration(known, previous)
+	} else if isDifferent && previous.isAbsent && previous.getAnchor() == d.routes.self {
+		d.registrar.retracted = append(d.registrar.retracted, id)
 	}
+	return false
 }
 
-// isSuperseded reports whether observed replaces known. If their ages are too close to order them, a usable location wins.
+// isSuperseded reports whether observed replaces known. If neither epochs nor ages order them, a usable location wins.
 func (d *directory) isSuperseded(known, observed location) bool {
+	if lead := observed.getEpochLead(known); lead != 0 {
+		return lead > 0
+	}
 	return observed.time > known.time || observed.time+maxRoundTripAge >= known.time && !d.isUsable(known) && d.isUsable(observed)
 }
 
-// canCorrect reports whether the neighbor that announced observed would replace it with known.
+// canCorrect reports whether the drone that sent observed would replace it with known. Corrections of a tie would never end.
 func (d *directory) canCorrect(observed, known location) bool {
 	known.time -= maxRoundTripAge
 	return d.isSuperseded(observed, known)
 }
 
-// hasSlowRotation reports whether the rotation of the records takes more beacons than that of the routes. A faster one
-// repairs an outdated record by itself, so that changes are not repeated, corrected or replayed.
-func (d *directory) hasSlowRotation() bool { return d.count > rotationBeaconCount*rotationRecordCount }
-
-// hasBacklog reports whether changes need many beacons, as after the boot of a large swarm. They then get more of
-// each beacon and omit their positions, which the rotation supplies later.
-func (d *directory) hasBacklog() bool {
-	const minChangeCount = 1000
-	return len(d.changes) >= minChangeCount
+// runReview sends what is due. It runs once in each reviewInterval.
+func (d *directory) runReview(now time.Duration) {
+	d.updateRing(now)
+	d.sendRegistrations(now)
+	d.sendLookups(now)
+	d.notifyWatchers(now)
+	d.sendNews(now)
+	d.sendCopies(now)
 }
 
-// appendRecords appends the queued changes, the next rotationCount records and the changes of the previous beacons,
-// which may have been lost, until buffer has limit bytes.
-func (d *directory) appendRecords(buffer wire.Buffer, limit, rotationCount int, now time.Duration) wire.Buffer {
-	repeats := d.repeats
-	d.repeats[0] = nil
-	copy(d.repeats[1:], repeats[:])
-	for ; len(d.changes) > 0 && len(buffer) < limit; d.changes = d.changes[1:] {
-		known := &d.records[d.changes[0]]
-		announced := known.location
-		known.isQueued, announced.hasPosition = false, known.hasPosition && !d.hasBacklog()
-		buffer = appendLocation(buffer.Size(d.changes[0]), announced, now)
-		d.repeats[0] = append(d.repeats[0], d.changes[0])
-	}
-	for remaining := min(rotationCount, d.count); remaining > 0 && len(buffer) < limit; {
-		d.cursor = (d.cursor + 1) % len(d.records)
-		if known := d.records[d.cursor]; known.anchor != 0 {
-			buffer, remaining = appendLocation(buffer.Size(d.cursor), known.location, now), remaining-1
-		}
-	}
-	for _, indexes := range repeats {
-		for ; len(indexes) > 0 && d.hasSlowRotation() && len(buffer) < limit; indexes = indexes[1:] {
-			buffer = appendLocation(buffer.Size(indexes[0]), d.records[indexes[0]].location, now)
-		}
-	}
-	return buffer
+func (d *directory) appendRecord(buffer wire.Buffer, id mesh.NodeID, now time.Duration) wire.Buffer {
+	return appendLocation(buffer.Size(id.Index()), d.getLocation(id), now)
 }
 
-// readRecords merges the records that fill the rest of reader.
-func (d *directory) readRecords(reader *wire.Reader, now time.Duration) {
+// sendRecord tells drone the location of handheld.
+func (d *directory) sendRecord(drone, handheld mesh.NodeID, class mesh.Class) bool {
+	return d.sendDatagram(drone, class, d.appendRecord(wire.Buffer{kindRecords}, handheld, d.environment.Clock.Now()))
+}
+
+func (d *directory) sendDatagram(drone mesh.NodeID, class mesh.Class, payload []byte) bool {
+	d.environment.Counters["route_directory_bytes"] += uint64(len(payload))
+	return d.forwarder.Send(drone, protocolDirectory, class, payload)
+}
+
+// batches holds one datagram for each of a few drones.
+type batches []batch
+
+type batch struct {
+	drone   mesh.NodeID
+	payload wire.Buffer
+}
+
+// getPayload returns the payload for drone, which starts with kind. It is valid until the next call.
+func (b *batches) getPayload(drone mesh.NodeID, kind byte) *wire.Buffer {
+	for index := range *b {
+		if current := &(*b)[index]; current.drone == drone && len(current.payload) < mesh.PacketPayloadBytes {
+			return &current.payload
+		}
+	}
+	*b = append(*b, batch{drone, wire.Buffer{kind}})
+	return &(*b)[len(*b)-1].payload
+}
+
+func (d *directory) sendBatches(all batches, counter string) {
+	for _, current := range all {
+		d.environment.Counters[counter]++
+		d.sendDatagram(current.drone, mesh.ClassControl, current.payload)
+	}
+}
+
+func (d *directory) handleDatagram(origin mesh.Peer, payload []byte) {
+	reader, now := wire.NewReader(payload), d.environment.Clock.Now()
+	switch kind := reader.Byte(); {
+	case !origin.ID.IsDrone():
+		reader.Fail()
+	case kind == kindRecords || kind == kindRegistration || kind == kindNews:
+		d.readRecords(reader, kind, origin.ID, now)
+	case kind == kindLookup:
+		d.handleLookup(reader, origin.ID, now)
+	case kind == kindCopyRequest:
+		d.handleCopyRequest(reader, origin.ID)
+	default:
+		reader.Fail()
+	}
+	if reader.Err() != nil {
+		d.environment.Counters["route_malformed"]++
+	}
+}
+
+// readRecords merges the records that fill the rest of reader. A former anchor that registers an outdated one gets the newer one.
+func (d *directory) readRecords(reader *wire.Reader, kind byte, origin mesh.NodeID, now time.Duration) {
+	var corrections batches
 	for reader.More() {
-		index, observed := reader.Count(maxHandheldCount), readLocation(reader, now)
-		if reader.Err() == nil {
-			d.observeLocation(mesh.HandheldID(index), observed)
+		id, observed := mesh.HandheldID(reader.Count(maxHandheldCount)), readLocation(reader, now)
+		if reader.Err() != nil {
+			break
+		}
+		switch isOutdated := d.observeLocation(id, observed); {
+		case kind == kindRecords:
+			d.recordAnswer(id, origin)
+		case kind == kindNews:
+			d.handleNews(id, origin, isOutdated)
+		case isOutdated:
+			payload := corrections.getPayload(origin, kindRecords)
+			*payload = d.appendRecord(*payload, id, now)
 		}
 	}
+	d.sendBatches(corrections, "route_corrections")
 }

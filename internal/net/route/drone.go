@@ -2,7 +2,6 @@ package route
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -26,8 +25,6 @@ const (
 	beaconReserveBytes = 56
 	// maxAdvertisedLinks bounds the mesh links in a beacon to handhelds.
 	maxAdvertisedLinks = 16
-	// rotationRecordCount is the number of unchanged directory records in a beacon.
-	rotationRecordCount = 6
 )
 
 // droneRole relays datagrams and maintains the tables for that.
@@ -41,17 +38,17 @@ type droneRole struct {
 	status      []byte
 	unheard     []mesh.NodeID // the handhelds whose anchor this is, and that have no link to it, as of the latest review
 
-	routeGrowth, directoryGrowth growthMeter
-	nextReviewTime, refreshTime  time.Duration
-	updateBuffer                 wire.Buffer
-	reachableObservers           []func(mesh.NodeID)
+	routeGrowth                 growthMeter
+	nextReviewTime, refreshTime time.Duration
+	updateBuffer                wire.Buffer
+	reachableObservers          []func(mesh.NodeID)
 }
 
 func newDroneRole(config Config, neighbors *neighborTable, forwarder *forwarder) *droneRole {
 	environment, now := config.Environment, config.Environment.Clock.Now()
 	d := &droneRole{
 		environment: environment, neighbors: neighbors, forwarder: forwarder,
-		routeGrowth: growthMeter{time: now}, directoryGrowth: growthMeter{time: now}, nextReviewTime: now, refreshTime: now,
+		routeGrowth: growthMeter{time: now}, nextReviewTime: now, refreshTime: now,
 		routes: routeTable{
 			self: environment.Self.ID, neighbors: neighbors, isMember: config.Keyring.IsMember,
 			reachableCount: 1, sequence: uint8(environment.Random.Uint32()),
@@ -59,9 +56,7 @@ func newDroneRole(config Config, neighbors *neighborTable, forwarder *forwarder)
 	}
 	d.topology = newTopology(neighbors, &d.routes, config.MeshRadio)
 	config.Link.SetMeshFilter(d.topology.filterBeacon)
-	// Neighbors that start their rotations at different records fill an empty directory in parallel.
-	d.directory = directory{routes: &d.routes, cursor: environment.Random.IntN(maxHandheldCount)}
-	forwarder.Handle(protocolRegistration, d.handleRegistration)
+	d.directory.start(environment, neighbors, forwarder, &d.routes)
 	return d
 }
 
@@ -69,7 +64,10 @@ func (d *droneRole) runTimers(now time.Duration) {
 	if now >= d.nextReviewTime {
 		d.nextReviewTime = now + reviewInterval
 		d.reviewRecords(now)
-		d.advanceJoining(now)
+		d.directory.runReview(now)
+		if d.routeGrowth.addSample(d.routes.reachableCount, now); d.hasAllRoutes(now) {
+			d.directory.requestReplicas()
+		}
 		if d.neighbors.isShared {
 			d.routes.expireHolds(now)
 			d.topology.reviewLinks(now, d.hasAllRoutes(now))
@@ -108,8 +106,7 @@ func (d *droneRole) handleLinkDown(n *neighbor) {
 
 // A drone's beacon has a header: one parameter of the access channel, its status, and the number of drones
 // that it reaches. Handhelds then get its partition, those that it does not hear, and its best mesh links.
-// Drones get one parameter of the mesh channel, the
-// size of its directory, routes and directory records.
+// Drones get one parameter of the mesh channel, and routes.
 func (d *droneRole) appendBeacon(buffer wire.Buffer, radioInterface link.Interface, now time.Duration) wire.Buffer {
 	budget := int(d.neighbors.layer.GetControlBytesPerSecond(radioInterface) * beaconBudgetSeconds)
 	limit := len(buffer) + min(max(budget, minBeaconBytes), link.MaxBeaconBytes) - beaconReserveBytes
@@ -122,24 +119,7 @@ func (d *droneRole) appendBeacon(buffer wire.Buffer, radioInterface link.Interfa
 	if d.neighbors.isShared {
 		return buffer // the tables travel in updates
 	}
-	buffer = buffer.Size(d.directory.count)
-	routeLimit := limit
-	if d.directory.hasBacklog() {
-		routeLimit = (len(buffer) + limit) / 2
-	}
-	return d.appendRecords(d.routes.appendRoutes(buffer, routeLimit, now), limit, now)
-}
-
-func (d *droneRole) appendRecords(buffer wire.Buffer, limit int, now time.Duration) wire.Buffer {
-	if len(d.neighbors.drones) == 0 {
-		return buffer
-	}
-	rotationCount := rotationRecordCount
-	if slices.ContainsFunc(d.neighbors.drones, func(n *neighbor) bool { return n.hasBeacon && isBehind(n.recordCount, d.directory.count) }) {
-		rotationCount = math.MaxInt
-	}
-	buffer = d.directory.appendRecords(buffer, limit, rotationCount, now)
-	return d.directory.appendReplay(buffer, limit, now)
+	return d.routes.appendRoutes(buffer, limit, now)
 }
 
 // appendMeshLinks appends the IDs and distances of the best mesh links, for findAdvertisedCost.
@@ -155,9 +135,10 @@ func (d *droneRole) appendMeshLinks(buffer wire.Buffer, now time.Duration) wire.
 
 func (d *droneRole) readBeacon(reader *wire.Reader, n *neighbor, now time.Duration) {
 	if n.id.IsHandheld() {
-		estimate, preferred := readEstimate(reader), readPreferences(reader)
+		estimate, preferred, epoch := readEstimate(reader), readPreferences(reader), readEpoch(reader)
 		if reader.Err() == nil {
 			d.neighbors.accessPredictor.AddEstimate(estimate)
+			n.epoch = epoch
 			d.locateHandheld(n, preferred, now)
 		}
 		return
@@ -173,30 +154,16 @@ func (d *droneRole) readBeacon(reader *wire.Reader, n *neighbor, now time.Durati
 
 func (d *droneRole) readTables(reader *wire.Reader, n *neighbor, now time.Duration) {
 	if isFirstTable := !n.getMetric(n.id).isValid; isFirstTable && !d.routes.isReachable(n.id) {
-		d.directory.startReplay(now)
+		d.directory.requestVicinity(n.id)
 	}
-	n.recordCount = reader.Size()
 	d.routes.readRoutes(reader, n)
-	d.directory.readRecords(reader, now)
 }
 
 // findRelay compares the neighbors by the cost of the link and of the rest of the path, so that datagrams
 // spread over parallel paths as queues grow. A path to a handheld ends at its anchor. If the link from there,
 // or from this drone, is weak, queued or broken, any neighbor that the handheld prefers may deliver instead.
 func (d *droneRole) findRelay(q *query, maxCost float64, now time.Duration) (best hop) {
-	target, exitCost := q.destination, 0.0
-	var preferred []uint16
-	if target.IsHandheld() {
-		target, exitCost = d.directory.getLocation(target).getAnchor(), lastHopCost
-		if target == 0 {
-			target = d.getRendezvous(q.destination)
-		}
-		// Each attempt is a detour, so the limit ends the search for a handheld that has vanished.
-		known := d.directory.getRecord(q.destination)
-		if known != nil && !known.isAbsent && q.detourCount < preferredCount && (target == d.routes.self || d.neighbors.getNeighbor(q.destination) != nil) {
-			preferred = known.preferred[:]
-		}
-	}
+	target, exitCost, preferred := d.findTarget(q)
 	for _, n := range d.neighbors.drones {
 		m, penalty := n.getMetric(target), 0.0
 		switch {

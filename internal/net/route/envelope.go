@@ -32,6 +32,8 @@ type progress struct {
 	remaining int           // distance to the destination that the previous hop expected
 	// Queues are ignored after the first detour, or a datagram would circle where every queue is long.
 	detourCount int
+	// visitCount is the number of rendezvous drones that had no usable record of the destination.
+	visitCount int
 }
 
 // envelope is a relayed datagram. Each drone rewrites all of it but the body, under the link's
@@ -59,7 +61,7 @@ func (e *envelope) appendHeader(buffer wire.Buffer, now time.Duration) wire.Buff
 	for _, id := range e.trace {
 		buffer = buffer.Node(id)
 	}
-	buffer = buffer.Size(e.remaining).Size(e.detourCount)
+	buffer = buffer.Size(e.remaining).Size(e.detourCount*(replicaCount+1) + e.visitCount)
 	return appendLocation(appendLocation(buffer, e.originLocation, now), e.destinationLocation, now)
 }
 
@@ -69,7 +71,8 @@ func readEnvelope(data []byte, trace []mesh.NodeID, now time.Duration) (envelope
 	for range reader.Count(maxTraceLength) {
 		trace = append(trace, reader.Node())
 	}
-	e := envelope{progress: progress{trace, reader.Size(), reader.Count(maxDetourCount)}}
+	remaining, counts := reader.Size(), reader.Count(maxDetourCount*(replicaCount+1)+replicaCount)
+	e := envelope{progress: progress{trace, remaining, counts / (replicaCount + 1), counts % (replicaCount + 1)}}
 	e.originLocation, e.destinationLocation = readLocation(reader, now), readLocation(reader, now)
 	e.body = reader.Rest() // empty after an error, so that the address fails too
 	reader = wire.NewReader(e.body)

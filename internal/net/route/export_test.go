@@ -42,7 +42,7 @@ type Advert struct {
 	Anchors   map[mesh.NodeID]mesh.NodeID // by handheld, observed just now
 }
 
-// scriptedRole replaces the routes and records in a drone's beacons.
+// scriptedRole replaces the routes in a drone's beacons, and sends news with each.
 type scriptedRole struct {
 	*droneRole
 	getAdvert func() Advert
@@ -53,15 +53,21 @@ func (s scriptedRole) appendBeacon(buffer wire.Buffer, radioInterface link.Inter
 		return s.droneRole.appendBeacon(buffer, radioInterface, now)
 	}
 	advert, estimate := s.getAdvert(), s.neighbors.meshPredictor.TakeEstimate()
-	buffer = appendEstimate(appendEstimate(buffer, estimate).Bytes(s.status).Size(s.routes.reachableCount), estimate).Size(s.directory.count)
+	buffer = appendEstimate(appendEstimate(buffer, estimate).Bytes(s.status).Size(s.routes.reachableCount), estimate)
 	s.routes.sequence++
 	buffer = buffer.Byte(s.routes.sequence)
 	for _, id := range slices.Sorted(maps.Keys(advert.Distances)) {
 		buffer = buffer.Size(2*advert.Distances[id]*hopDistance + 3).Node(id).Byte(advert.Sequence)
 	}
 	buffer = buffer.Size(0)
+	news := wire.Buffer{kindNews}
 	for _, id := range slices.Sorted(maps.Keys(advert.Anchors)) {
-		buffer = appendLocation(buffer.Size(id.Index()), location{time: toLocationTime(now), anchor: uint16(advert.Anchors[id])}, now)
+		news = appendLocation(news.Size(id.Index()), location{time: toLocationTime(now), anchor: uint16(advert.Anchors[id])}, now)
+	}
+	for _, n := range s.neighbors.drones {
+		if len(news) > 1 && n.link.GetBacklog(mesh.ClassControl) == 0 {
+			s.directory.sendDatagram(n.id, mesh.ClassControl, news)
+		}
 	}
 	return buffer
 }

@@ -105,6 +105,11 @@ func TestWrongAdvertsCauseNoStormAndLeaveNoTrace(t *testing.T) {
 
 		restore()
 		w.Run(4 * time.Second)
+		for _, id := range w.ListNodes() { // a cached record may be wrong until a datagram uses it
+			for index := 0; index < 3 && id.IsDrone(); index++ {
+				w.requireDelivery(id, handheld(index), "from every drone")
+			}
+		}
 		w.requireLoopFreeRoutes()
 		w.requireDelivery(handheld(0), handheld(1), "afterwards")
 		require.Less(t, w.measureControlBytes(5*time.Second), 1.1*baseline)

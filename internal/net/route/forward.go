@@ -157,6 +157,9 @@ func (f *forwarder) originateDatagram(destination mesh.NodeID, protocol mesh.Pro
 	selected := f.selectNextHop(query{destination, class, progress{detourCount: detourCount}}, now)
 	if selected.next == nil {
 		f.countEvent("route_dropped_no_route")
+		if f.directory != nil {
+			f.directory.locate(destination)
+		}
 		return false
 	}
 	if selected.next.id == destination {
@@ -168,9 +171,9 @@ func (f *forwarder) originateDatagram(destination mesh.NodeID, protocol mesh.Pro
 		f.countEvent("route_dropped_unknown_device")
 		return false
 	}
-	e.progress = progress{f.trace[:0], selected.remaining, detourCount}
+	e.progress = progress{trace: f.trace[:0], remaining: selected.remaining, detourCount: detourCount}
 	if f.directory != nil {
-		f.exchangeLocations(&e)
+		f.directory.exchangeLocations(&e)
 		e.trace = append(e.trace, f.environment.Self.ID)
 	}
 	isQueued := f.sendEnvelope(selected.next, &e, class, now)
@@ -223,12 +226,15 @@ func (f *forwarder) handleEnvelope(class mesh.Class, data []byte) {
 		return
 	}
 	if f.directory != nil {
-		f.exchangeLocations(&e)
+		f.directory.exchangeLocations(&e)
 	}
 	if e.destination != self {
-		if e.protocol == mesh.ProtocolDuplicate { // the only relayed traffic of an idle swarm
+		switch e.protocol { // the first two are the relayed traffic of an idle swarm
+		case mesh.ProtocolDuplicate:
 			f.countEvent("route_forwarded_duplicate_checks")
-		} else {
+		case protocolDirectory:
+			f.countEvent("route_forwarded_directory")
+		default:
 			f.countEvent("route_forwarded")
 		}
 		e.trace = append(e.trace, self)[max(len(e.trace)+1-maxTraceLength, 0):]
@@ -241,17 +247,6 @@ func (f *forwarder) handleEnvelope(class mesh.Class, data []byte) {
 		return
 	}
 	f.deliverPayload(e.origin, e.protocol, payload)
-}
-
-// exchangeLocations leaves the newer location of each end in both the envelope and the directory.
-func (f *forwarder) exchangeLocations(e *envelope) {
-	f.directory.observeLocation(e.origin.ID, e.originLocation)
-	f.directory.observeLocation(e.destination, e.destinationLocation)
-	previousAnchor := e.destinationLocation.anchor
-	e.originLocation, e.destinationLocation = f.directory.getLocation(e.origin.ID), f.directory.getLocation(e.destination)
-	if e.destinationLocation.anchor != previousAnchor {
-		e.trace = e.trace[:0] // the way back may now be the best
-	}
 }
 
 func (f *forwarder) forwardEnvelope(e *envelope, class mesh.Class, now time.Duration) {

@@ -32,6 +32,7 @@ func readPreferences(reader *wire.Reader) (preferred preferences) {
 type handheldRole struct {
 	neighbors *neighborTable
 	ranking   []rankedDrone // as of the latest beacon
+	epochs    epochCounter
 }
 
 type rankedDrone struct {
@@ -75,7 +76,7 @@ func (h *handheldRole) appendBeacon(buffer wire.Buffer, _ link.Interface, now ti
 	for _, n := range h.neighbors.drones {
 		cost := h.neighbors.getLinkCost(n, now) + getIslandCost(n, largestComponent)
 		if n.id == anchor {
-			cost-- // another drone must be better by a hop, because a new anchor is a change in every directory
+			cost-- // another drone must be better by a hop, because a new anchor is news to many drones
 		}
 		h.ranking = append(h.ranking, rankedDrone{n.id, cost})
 	}
@@ -87,7 +88,10 @@ func (h *handheldRole) appendBeacon(buffer wire.Buffer, _ link.Interface, now ti
 	for _, preferred := range h.ranking {
 		buffer = buffer.Node(preferred.id)
 	}
-	return buffer
+	if len(h.ranking) > 0 {
+		h.epochs.advance(h.neighbors.getNeighbor(h.ranking[0].id))
+	}
+	return appendEpoch(buffer, h.epochs.value)
 }
 
 func (h *handheldRole) readBeacon(reader *wire.Reader, n *neighbor, _ time.Duration) {

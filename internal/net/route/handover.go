@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
-	"github.com/vuhara/swarmnet/internal/base/wire"
 )
 
 // A handheld with one radio has no link between two drones. Meanwhile it parks what it sends, and its previous anchor
@@ -70,7 +69,7 @@ func (f *forwarder) releaseParked(now time.Duration) {
 		e, _ := readEnvelope(datagram.data[1:], f.trace[:0], now) // this node encoded it
 		e.trace, e.remaining = e.trace[:0], maxDistance+1
 		if f.directory != nil {
-			f.exchangeLocations(&e)
+			f.directory.exchangeLocations(&e)
 			e.trace = append(e.trace, f.environment.Self.ID)
 		}
 		f.forwardEnvelope(&e, datagram.class, now)
@@ -87,7 +86,7 @@ func (d *droneRole) isAwaitingNews(handheld mesh.NodeID) bool {
 // reportArrival tells previous, the former anchor of handheld, of the present one.
 func (d *droneRole) reportArrival(handheld, previous mesh.NodeID) {
 	if previous != d.routes.self && d.routes.isReachable(previous) {
-		d.forwarder.Send(previous, protocolRegistration, mesh.ClassUrgent, appendLocation(wire.Buffer{}.Size(handheld.Index()), d.directory.getLocation(handheld), d.environment.Clock.Now()))
+		d.directory.sendRecord(previous, handheld, mesh.ClassUrgent)
 	}
 }
 

@@ -31,14 +31,14 @@ type neighbor struct {
 	// What a neighboring drone advertises.
 	metrics        []metric // to drones: its routes, by drone ID
 	linkDistance   int      // to add to them
-	recordCount    int      // to drones: the size of its directory
 	meshLinks      []byte   // to handhelds: its best mesh links, decoded only on demand
 	status         []byte
 	reachableCount int         // of drones
 	partition      mesh.NodeID // to handhelds: the lowest of those drones; 0 before its first beacon
 
-	// A neighboring handheld names this drone in its beacons, has it as its anchor, and has been registered by it.
-	isPreferred, isAnchor, isRegistered bool
+	// A neighboring handheld names this drone in its beacons, and has it as its anchor.
+	isPreferred, isAnchor bool
+	epoch                 uint16 // of its latest beacon
 	// isOneWay reports that the beacon of a neighboring handheld names all drones that it hears, and not this one.
 	isOneWay bool
 

@@ -9,23 +9,35 @@ import (
 
 // GetPathCost returns the cost of a drone's route to the drone id in perfect hops, or 0 if it has none.
 func (r *Router) GetPathCost(id mesh.NodeID) float64 {
-	if r.drone == nil || int(id) >= len(r.drone.routes.routes) {
+	if r.drone == nil {
 		return 0
 	}
-	return float64(r.drone.routes.routes[id].distance) / hopDistance
+	return float64(r.drone.routes.getDistance(id)) / hopDistance
 }
 
 // ListReachableDrones returns the other drones to which a drone has a route, in ascending order of GetPathCost.
-func (r *Router) ListReachableDrones() (drones []mesh.NodeID) {
+func (r *Router) ListReachableDrones() []mesh.NodeID {
 	if r.drone == nil {
 		return nil
 	}
-	routes := r.drone.routes.routes
-	for id := range routes {
-		if routes[id].via != nil {
+	return r.drone.routes.listReachableDrones()
+}
+
+func (t *routeTable) getDistance(id mesh.NodeID) int {
+	if int(id) >= len(t.routes) {
+		return 0
+	}
+	return int(t.routes[id].distance)
+}
+
+func (t *routeTable) listReachableDrones() (drones []mesh.NodeID) {
+	for id := range t.routes {
+		if t.routes[id].via != nil {
 			drones = append(drones, mesh.NodeID(id))
 		}
 	}
-	slices.SortStableFunc(drones, func(a, b mesh.NodeID) int { return cmp.Compare(routes[a].distance, routes[b].distance) })
+	slices.SortFunc(drones, func(a, b mesh.NodeID) int {
+		return cmp.Or(cmp.Compare(t.routes[a].distance, t.routes[b].distance), cmp.Compare(a, b))
+	})
 	return drones
 }

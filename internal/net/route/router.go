@@ -1,8 +1,7 @@
 // Package route delivers datagrams between any two nodes of a mission, over the link layer.
 //
-// Drones keep a distance vector to every drone (table.go), and gossip the drone at which each handheld is
-// anchored (directory.go). Neither needs a position. All routing state travels in beacons of bounded size,
-// so a topology change alters what is sent and not how much. Router holds what drones and handhelds share;
+// Drones keep a distance vector to every drone (table.go), and look up the drone at which a handheld is
+// anchored (directory.go). Neither needs a position. Router holds what drones and handhelds share;
 // the rest is in droneRole and handheldRole. docs/routing.md describes the protocol.
 package route
 
@@ -80,7 +79,7 @@ func New(config Config) (*Router, error) {
 		r.drone = newDroneRole(config, neighbors, r.forwarder)
 		r.role, r.directory = r.drone, &r.drone.directory
 	} else {
-		r.role = &handheldRole{neighbors: neighbors}
+		r.role = &handheldRole{neighbors: neighbors, epochs: epochCounter{value: uint16(config.Environment.Self.Incarnation)}}
 	}
 	if r.access, err = newAccessControl(config, r); err != nil {
 		return nil, fmt.Errorf("configure the access radio: %w", err)
@@ -110,8 +109,8 @@ func (r *Router) SetStatus(status []byte) {
 	}
 }
 
-// IsReady reports whether the node has finished joining: it has a link and, if it is a drone, can
-// locate every node. A node that hears no drone is ready after five seconds.
+// IsReady reports whether the node has finished joining: it has a link and, if it is a drone, its
+// routes are complete. A node that hears no drone is ready after five seconds.
 func (r *Router) IsReady() bool {
 	now := r.environment.Clock.Now()
 	if r.access.roamer != nil && !r.access.roamer.IsSettled() {
@@ -120,15 +119,20 @@ func (r *Router) IsReady() bool {
 	if len(r.drones) == 0 {
 		return now-r.startTime >= isolationTimeout
 	}
-	return r.drone == nil || r.drone.hasJoined(now)
+	return r.drone == nil || r.drone.hasAllRoutes(now)
 }
 
-// IsReachable reports whether a drone knows a path to id now. A handheld knows only whether it has a link.
+// IsReachable reports whether a drone knows a path to id now. For a handheld it is false only on evidence, and any answer
+// without a usable record starts a lookup. A handheld knows only whether it has a link.
 func (r *Router) IsReachable(id mesh.NodeID) bool {
 	if r.drone == nil {
 		return len(r.drones) > 0
 	}
-	return r.getNeighbor(id) != nil || r.drone.routes.isReachable(id) || r.directory.isUsable(r.directory.getLocation(id))
+	if r.getNeighbor(id) != nil || r.drone.routes.isReachable(id) {
+		return true
+	}
+	_, mayBeReachable := r.directory.locate(id)
+	return mayBeReachable
 }
 
 // IsCutOff reports whether a drone's latest anchor of handheld is a drone to which it knows no path.
@@ -136,7 +140,7 @@ func (r *Router) IsCutOff(handheld mesh.NodeID) bool {
 	if r.drone == nil {
 		return false
 	}
-	known := r.directory.getLocation(handheld)
+	known, _ := r.directory.locate(handheld)
 	return known.getAnchor() != 0 && !r.IsReachable(known.getAnchor())
 }
 
@@ -154,7 +158,7 @@ func (r *Router) GetLastPosition(handheld mesh.NodeID) (geo.Point, bool) {
 	if r.drone == nil {
 		return geo.Point{}, false
 	}
-	known := r.directory.getLocation(handheld)
+	known, _ := r.directory.locate(handheld)
 	return known.cell.getPoint(), known.hasPosition
 }
 

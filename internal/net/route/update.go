@@ -1,7 +1,6 @@
 package route
 
 import (
-	"slices"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
@@ -39,7 +38,6 @@ type linkSelection struct {
 	// The content of the next update to it, which is sent no earlier than updateTime.
 	isUpdateDue, isTableDue bool
 	isRouteDue              []bool // by drone ID
-	records                 []byte
 	updateTime              time.Duration
 }
 
@@ -83,15 +81,6 @@ func (d *droneRole) sendUpdates(now time.Duration) {
 		d.routes.queueRefresh()
 	}
 	d.routes.queueChanges()
-	if len(d.directory.changes) > 0 && !slices.ContainsFunc(d.neighbors.drones, func(n *neighbor) bool { return len(n.records) > 2000 && !n.link.IsStalled() }) {
-		d.directory.repeats = [changeRepeatCount][]int{}
-		records := d.directory.appendRecords(nil, mesh.PacketPayloadBytes, 0, now)
-		for _, n := range d.neighbors.drones {
-			if len(n.records) < 8000 {
-				n.records, n.isUpdateDue = append(n.records, records...), true
-			}
-		}
-	}
 	for _, n := range d.neighbors.drones {
 		if n.isUpdateDue && now >= n.updateTime && n.link.GetBacklog(mesh.ClassControl) == 0 && !n.link.HasUnacknowledged(mesh.ClassControl, now-maxUpdateDelay) {
 			d.sendUpdate(n, now)
@@ -110,15 +99,15 @@ func (d *droneRole) sendUpdate(n *neighbor, now time.Duration) {
 	if !n.hasTable {
 		flags |= flagTableRequest
 	}
-	w := routeWriter{buffer: d.updateBuffer[:0].Byte(kindUpdate).Byte(flags).Size(d.directory.count).Byte(d.routes.sequence)}
+	w := routeWriter{buffer: d.updateBuffer[:0].Byte(kindUpdate).Byte(flags).Byte(d.routes.sequence)}
 	for id := range d.routes.routes {
 		if r := &d.routes.routes[id]; r.isKnown && (n.isTableDue || id < len(n.isRouteDue) && n.isRouteDue[id]) {
 			w.appendRoute(mesh.NodeID(id), r)
 		}
 	}
 	d.updateBuffer, n.updateTime = w.buffer.Size(0), now+changeInterval
-	if d.neighbors.layer.Send(n.link, mesh.ClassControl, d.updateBuffer, n.records) {
-		n.isUpdateDue, n.isTableDue, n.records = false, false, nil
+	if d.neighbors.layer.Send(n.link, mesh.ClassControl, d.updateBuffer, nil) {
+		n.isUpdateDue, n.isTableDue = false, false
 		clear(n.isRouteDue)
 		d.environment.Counters["route_updates"]++
 	}

@@ -67,7 +67,12 @@ func TestHandheldsJoinADroneNearBy(t *testing.T) {
 	}{"with GPS": {nil, 29, 900}, "without GPS": {RemoveFix, 20, 1100}} {
 		f := newAccessFixture(t, 2400, stationaryDrones, "{name: team, count: 30}", c.wrapNavigator)
 		f.Run(5 * time.Second)
-		f.waitUntil(2*time.Second, "link of every handheld", func() bool { return f.countClients()[0] == 0 })
+		f.waitUntil(2*time.Second, "link of every handheld", func() bool {
+			return !slices.ContainsFunc(f.handhelds, func(handheld *node) bool { // the drone's end comes up last
+				drone := f.findDroneOf(handheld.id)
+				return drone == 0 || f.GetStack(drone).Link.GetNeighbor(handheld.id) == nil
+			})
+		})
 		channels, clientCount := map[uint16]bool{}, 0
 		for _, drone := range f.drones {
 			channels[f.getAccessChannel(drone.id)] = true

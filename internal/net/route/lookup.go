@@ -1,0 +1,194 @@
+package route
+
+import (
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/base/ordered"
+	"github.com/vuhara/swarmnet/internal/base/wire"
+)
+
+// A drone that needs a handheld of which it has no usable record asks the rendezvous drones. If they have none either, it
+// becomes a watcher there, and is told once when they get one. Datagrams never wait for a lookup.
+const (
+	// The first lookup waits minLookupInterval, in which a reply of the handheld usually brings its record.
+	minLookupInterval, maxLookupInterval = 500 * time.Millisecond, 30 * time.Second
+	// lookupLifetime is how long lookups continue after the last need. It exceeds the retry intervals of the upper layers.
+	lookupLifetime = 2 * time.Minute
+	// A drone sends maxLookupCount datagrams in one review. Once both drones have answered, it repeats one lookup per repeatInterval.
+	maxLookupCount, repeatInterval = 16, 2 * time.Second
+	// A drone tells one origin per noticeInterval of an absence, after a burst of noticeBurst.
+	noticeInterval, noticeBurst = 100 * time.Millisecond, 20
+	// maxWatchedCount bounds a drone's lookups, and the handhelds that are watched at it. maxWatcherCount bounds the watchers of one.
+	maxWatchedCount, maxWatcherCount = 4096, 256
+)
+
+// lookup is a handheld that this drone needs and cannot reach.
+type lookup struct {
+	replicas           replicas // that were asked
+	hasAnswered        [replicaCount]bool
+	needTime, sendTime time.Duration
+	interval           time.Duration
+}
+
+// isConfirmed reports whether both rendezvous drones have answered, and will report the handheld's return. l may be nil.
+func (l *lookup) isConfirmed() bool { return l != nil && !slices.Contains(l.hasAnswered[:], false) }
+
+// lookups holds both sides of the lookups.
+type lookups struct {
+	open           ordered.Map[mesh.NodeID, *lookup]
+	nextRepeatTime time.Duration
+	watchers       ordered.Map[mesh.NodeID, []mesh.NodeID] // drones, by handheld
+	noticeLimiter  *rate.Limiter
+}
+
+// locate returns the location of id, and starts or prolongs a lookup unless that is usable. mayBeReachable is false only on
+// evidence: the record, or the answers that there is none.
+func (d *directory) locate(id mesh.NodeID) (known location, mayBeReachable bool) {
+	known = d.getLocation(id)
+	if isUsable := d.isUsable(known); isUsable || !d.canHaveRecord(id) {
+		return known, isUsable
+	}
+	now, open := d.environment.Clock.Now(), &d.lookups.open
+	current := open.Get(id)
+	if current == nil {
+		current = &lookup{sendTime: now, interval: minLookupInterval}
+		open.Set(id, current)
+		open.Trim(maxWatchedCount, nil)
+	}
+	current.needTime = now
+	return known, known.anchor == 0 && !current.isConfirmed()
+}
+
+func (d *directory) sendLookups(now time.Duration) {
+	var all batches
+	var oldest mesh.NodeID // of the confirmed lookups that are due
+	open := &d.lookups.open
+	for id, current := range open.All() {
+		switch isRelocated := current.replicas != (replicas{}) && current.replicas != d.ring.getReplicas(id); {
+		case d.isUsable(d.getLocation(id)) || now-current.needTime > lookupLifetime:
+			open.Delete(id)
+		case now-current.sendTime < minLookupInterval || !isRelocated && now-current.sendTime < current.interval:
+		case current.isConfirmed() && !isRelocated:
+			if oldest == 0 || current.sendTime < open.Get(oldest).sendTime {
+				oldest = id
+			}
+		case len(all) < maxLookupCount:
+			d.addLookup(&all, id, now)
+		}
+	}
+	if oldest != 0 && now >= d.lookups.nextRepeatTime {
+		d.lookups.nextRepeatTime = now + repeatInterval
+		d.addLookup(&all, oldest, now)
+	}
+	d.sendBatches(all, "route_lookups")
+}
+
+func (d *directory) addLookup(all *batches, id mesh.NodeID, now time.Duration) {
+	current, asked := d.lookups.open.Get(id), d.ring.getReplicas(id)
+	if asked != current.replicas {
+		current.replicas, current.hasAnswered, current.interval = asked, [replicaCount]bool{}, minLookupInterval
+	}
+	current.sendTime, current.interval = now, min(4*current.interval, maxLookupInterval)
+	for index, replica := range asked {
+		if drone := mesh.NodeID(replica); drone == d.routes.self {
+			current.hasAnswered[index] = true
+		} else {
+			payload := all.getPayload(drone, kindLookup)
+			*payload = payload.Size(id.Index())
+		}
+	}
+}
+
+func (d *directory) recordAnswer(id, origin mesh.NodeID) {
+	if current := d.lookups.open.Get(id); current != nil {
+		if index := slices.Index(current.replicas[:], uint16(origin)); index >= 0 {
+			current.hasAnswered[index] = true
+		}
+	}
+}
+
+func (d *directory) handleLookup(reader *wire.Reader, origin mesh.NodeID, now time.Duration) {
+	var answers batches
+	watchers := &d.lookups.watchers
+	for reader.More() {
+		id := mesh.HandheldID(reader.Count(maxHandheldCount))
+		if reader.Err() != nil || !d.canHaveRecord(id) {
+			continue
+		}
+		payload := answers.getPayload(origin, kindRecords)
+		*payload = d.appendRecord(*payload, id, now)
+		if drones := watchers.Get(id); !d.isUsable(d.getLocation(id)) && !slices.Contains(drones, origin) {
+			watchers.Set(id, append(drones[max(0, len(drones)+1-maxWatcherCount):], origin))
+			watchers.Trim(maxWatchedCount, nil)
+		}
+	}
+	d.sendBatches(answers, "route_answers")
+}
+
+func (d *directory) notifyWatchers(now time.Duration) {
+	var all batches
+	for id, drones := range d.lookups.watchers.All() {
+		if len(all) >= maxWatcherCount || !d.isUsable(d.getLocation(id)) {
+			continue
+		}
+		d.lookups.watchers.Delete(id)
+		for _, drone := range drones {
+			payload := all.getPayload(drone, kindRecords)
+			*payload = d.appendRecord(*payload, id, now)
+		}
+	}
+	d.sendBatches(all, "route_return_notices")
+}
+
+// exchangeLocations leaves the newer location of each end in both e and the directory, and advances e's visits to the rendezvous drones.
+func (d *directory) exchangeLocations(e *envelope) {
+	d.observeLocation(e.origin.ID, e.originLocation)
+	d.observeLocation(e.destination, e.destinationLocation)
+	previous, previousCount := e.destinationLocation, e.visitCount
+	e.originLocation, e.destinationLocation = d.getLocation(e.origin.ID), d.getLocation(e.destination)
+	if e.destination.IsHandheld() && !d.isUsable(e.destinationLocation) {
+		if len(e.trace) == 0 {
+			d.locate(e.destination)
+		} else if e.destinationLocation.isAbsent && !previous.isAbsent {
+			d.reportAbsence(e)
+		}
+		_, e.visitCount = d.findRendezvous(e.destination, e.visitCount)
+	}
+	if e.destinationLocation.anchor != previous.anchor || e.visitCount != previousCount {
+		e.trace = e.trace[:0] // the way back may now be the best
+	}
+}
+
+// reportAbsence tells the first drone of e's path, whose record is outdated, that the destination is absent.
+func (d *directory) reportAbsence(e *envelope) {
+	drone := e.origin.ID
+	if !drone.IsDrone() {
+		drone = e.originLocation.getAnchor()
+	}
+	if drone != 0 && drone != d.routes.self && d.lookups.noticeLimiter.AllowN(time.Unix(0, int64(d.environment.Clock.Now())), 1) {
+		d.environment.Counters["route_absence_notices"]++
+		d.sendRecord(drone, e.destination, mesh.ClassControl)
+	}
+}
+
+// findRendezvous returns the rendezvous drone to which a datagram for id goes after it has visited visitCount of them, and
+// that count with this drone. It returns 0 if the datagram needs none, or if none can know better.
+func (d *directory) findRendezvous(id mesh.NodeID, visitCount int) (mesh.NodeID, int) {
+	anchor := d.getLocation(id).getAnchor()
+	if anchor != 0 && (d.routes.isReachable(anchor) || d.ring.isInVicinity(anchor) || id.IsCamera()) {
+		return 0, visitCount
+	}
+	if d.lookups.open.Get(id).isConfirmed() {
+		return 0, replicaCount
+	}
+	for ; visitCount < replicaCount; visitCount++ {
+		if drone := d.ring.getDrone(id, visitCount); drone != d.routes.self && d.routes.isReachable(drone) {
+			return drone, visitCount
+		}
+	}
+	return 0, visitCount
+}

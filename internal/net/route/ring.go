@@ -1,0 +1,88 @@
+package route
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+)
+
+const (
+	// replicaCount is the number of rendezvous drones of a handheld.
+	replicaCount = 2
+	// vicinityCount is the number of nearest drones whose handhelds a drone follows by news. It bounds the news that a
+	// drone carries, whatever the size of the swarm. See journal/directory.md.
+	vicinityCount = 160
+	// handoverRangeCount is the number of nearest drones from which a handheld comes by a handover.
+	handoverRangeCount = 24
+	// rankingInterval is the longest time for which the ranks of the drones are kept while the same drones are reachable.
+	rankingInterval = 5 * time.Second
+)
+
+// replicas holds the rendezvous drones of a handheld. They are equal only on a drone that reaches no other.
+type replicas [replicaCount]uint16
+
+// ring assigns handhelds to the reachable drones by consistent hashing, so drones that reach the same drones agree, and
+// a drone that leaves is replaced by one that already has its records.
+type ring struct {
+	drones     []mesh.NodeID // the reachable ones, by getRingPosition
+	changeTime time.Duration // of drones
+	// ranks holds each drone's index in the order of distances, by drone ID, as of the last time that it was reachable.
+	ranks       []uint16
+	rankingTime time.Duration
+}
+
+// getRingPosition is Fibonacci hashing, which spaces consecutive IDs evenly.
+func getRingPosition(id mesh.NodeID) uint64 {
+	const goldenRatio = 0x9e3779b97f4a7c15
+	return uint64(id) * goldenRatio
+}
+
+func compareRingPositions(a, b mesh.NodeID) int {
+	return cmp.Compare(getRingPosition(a), getRingPosition(b))
+}
+
+// getDrone returns the drone that is offset entries after the position of id.
+func (r *ring) getDrone(id mesh.NodeID, offset int) mesh.NodeID {
+	index, _ := slices.BinarySearchFunc(r.drones, id, compareRingPositions)
+	return r.drones[(index+offset+len(r.drones))%len(r.drones)]
+}
+
+func (r *ring) getReplicas(handheld mesh.NodeID) (found replicas) {
+	for index := range found {
+		found[index] = uint16(r.getDrone(handheld, index))
+	}
+	return found
+}
+
+// isAmongNearest is also true for a drone that has never been reachable.
+func (r *ring) isAmongNearest(drone mesh.NodeID, count int) bool {
+	return int(drone) >= len(r.ranks) || int(r.ranks[drone]) < count
+}
+
+func (r *ring) isInVicinity(drone mesh.NodeID) bool { return r.isAmongNearest(drone, vicinityCount) }
+
+// updateRing follows the routes.
+func (d *directory) updateRing(now time.Duration) {
+	r, routes := &d.ring, d.routes
+	isChanged := len(r.drones) != routes.reachableCount
+	for _, id := range r.drones {
+		if !routes.isReachable(id) {
+			isChanged = true
+			d.registrar.hasLostNearDrone = d.registrar.hasLostNearDrone || r.isAmongNearest(id, handoverRangeCount)
+		}
+	}
+	if !isChanged && now-r.rankingTime < rankingInterval {
+		return
+	}
+	drones := append([]mesh.NodeID{routes.self}, routes.listReachableDrones()...)
+	r.ranks, r.rankingTime = growSlice(r.ranks, int(slices.Max(drones))+1), now
+	for rank, id := range drones {
+		r.ranks[id] = uint16(rank)
+	}
+	if isChanged {
+		slices.SortFunc(drones, compareRingPositions)
+		r.drones, r.changeTime = drones, now
+	}
+}
