@@ -123,7 +123,9 @@ func TestMessagesCrossAPartitionWithoutGPS(t *testing.T) {
 	t.Parallel()
 	parsed, err := scenario.Load(shuttleScenario)
 	require.NoError(t, err)
-	startFixture(t, Config{Scenario: parsed, WrapNavigator: RemoveFix}).requireFerryService()
+	crossedCount, copyCount := startFixture(t, Config{Scenario: parsed, WrapNavigator: RemoveFix}).requireTimelyCrossings()
+	// Each drone that wrongly expects to leave adds about half a copy of each message. docs/messages.md gives the bound.
+	require.LessOrEqual(t, copyCount, 3*crossedCount)
 }
 
 func TestKnownIssueMessageMissesAFerryWithoutGPS(t *testing.T) {
