@@ -174,6 +174,14 @@ func (r *Roamer) IsSettled() bool {
 	return r.isSettled || r.environment.Clock.Now()-r.startTime >= maxStartTime
 }
 
+// HasSpareDrone reports whether the handheld expects a usable link to another drone if it loses the present one.
+func (r *Roamer) HasSpareDrone() bool {
+	now := r.environment.Clock.Now()
+	return slices.ContainsFunc(r.table.candidates, func(c *candidate) bool {
+		return c != r.selected && r.table.estimateSNR(c, now) >= minUsableSNRDB
+	})
+}
+
 // Tick runs the timers.
 func (r *Roamer) Tick() {
 	now := r.environment.Clock.Now()

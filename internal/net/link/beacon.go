@@ -27,7 +27,9 @@ const (
 	// lateAnswerMemory is the time constant with which radioInterface.lateAnswerMargin decays.
 	lateAnswerMemory   = 2 * time.Second
 	enrollmentInterval = time.Second
-	beaconCounterBytes = 4
+	// linkedEnrollmentInterval applies on a shared mesh once a drone has a neighbor, which spreads the enrollment as a bulletin.
+	linkedEnrollmentInterval = 10 * time.Second
+	beaconCounterBytes       = 4
 	// A beacon's status is the grant for a new flow (2), the sender's longest (1) and typical (1) stall,
 	// and the time until its next beacon (1).
 	beaconStatusBytes = 5
@@ -78,6 +80,9 @@ func (r *radioInterface) sendBeacon() {
 	address := [interfaceCount]radio.Address{radio.BroadcastMesh, radio.BroadcastAccess}[r.kind]
 	if l.now >= b.enrollmentTime && l.selector == nil {
 		b.enrollmentTime = l.now + enrollmentInterval
+		if r.kind == InterfaceMesh && r.hasCarrierSense && len(l.table.up) > 0 && l.table.up[0].Peer.ID.IsDrone() {
+			b.enrollmentTime = l.now + linkedEnrollmentInterval
+		}
 		l.handshaker.sendBulletin(address, l.keyring.GetEnrollment(l.self))
 	}
 	b.counter++

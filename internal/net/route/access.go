@@ -210,3 +210,8 @@ func countDrones(keyring *identity.Keyring) (count int) {
 	}
 	return count
 }
+
+// HasSingleDrone reports whether a handheld has a link, and no other drone in range.
+func (r *Router) HasSingleDrone() bool {
+	return len(r.drones) == 1 && (r.access.roamer == nil || !r.access.roamer.HasSpareDrone())
+}

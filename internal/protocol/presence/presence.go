@@ -177,7 +177,7 @@ func (t *Table) Tick() {
 	}
 	t.earliestSendAt, t.sendAt = now+minInterval, now+refreshInterval
 	for _, recipient := range t.audience {
-		if !t.config.Network.Send(recipient, mesh.ProtocolPresence, mesh.ClassMessage, datagram) {
+		if !t.config.Network.Send(recipient, mesh.ProtocolPresence, mesh.ClassDeferred, datagram) {
 			t.sendAt = t.earliestSendAt
 		}
 	}

@@ -28,6 +28,7 @@ type Network interface {
 	mesh.Network
 	FloodDrones(protocol mesh.Protocol, class mesh.Class, payload []byte) bool
 	GetHandheldLinks() []mesh.Link
+	HasSingleDrone() bool
 	IsAnchorOf(handheld mesh.NodeID) bool
 	IsUnheardBy(handheld mesh.NodeID) bool
 }

@@ -19,13 +19,13 @@ const (
 // the requester knows a job's whole latency, and whether it was refused.
 type Sampler struct {
 	environment         *mesh.Environment
-	network             mesh.Network
+	network             Network
 	unsent              *JobTotals
 	sendAt, conditionAt time.Duration
 }
 
 // NewSampler returns a Sampler with nothing to send.
-func NewSampler(environment *mesh.Environment, network mesh.Network) *Sampler {
+func NewSampler(environment *mesh.Environment, network Network) *Sampler {
 	return &Sampler{environment: environment, network: network, conditionAt: environment.Clock.Now() + conditionInterval}
 }
 
@@ -64,7 +64,7 @@ func (s *Sampler) Tick() {
 	}
 	if now >= s.conditionAt {
 		s.conditionAt = now + conditionInterval
-		if hasSingleLink := len(s.network.GetDroneLinks()) == 1; hasSingleLink || len(s.environment.Faults) > 0 {
+		if hasSingleLink := s.network.HasSingleDrone(); hasSingleLink || len(s.environment.Faults) > 0 {
 			s.sendToBestDrone(appendFaults(wire.Buffer{kindCondition}.Bool(hasSingleLink), listFaults(s.environment.Faults)))
 		}
 	}
@@ -77,5 +77,5 @@ func (s *Sampler) sendToBestDrone(datagram []byte) bool {
 			best, bestSurvival = link.Peer.ID, survival
 		}
 	}
-	return best != 0 && s.network.Send(best, mesh.ProtocolTelemetry, mesh.ClassMessage, datagram)
+	return best != 0 && s.network.Send(best, mesh.ProtocolTelemetry, mesh.ClassDeferred, datagram)
 }

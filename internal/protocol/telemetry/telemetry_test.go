@@ -46,6 +46,7 @@ func (n testNode) GetHandheldLinks() (links []mesh.Link) {
 	return links
 }
 
+func (n testNode) HasSingleDrone() bool       { return len(n.GetDroneLinks()) == 1 }
 func (testNode) IsAnchorOf(mesh.NodeID) bool  { return false }
 func (testNode) IsUnheardBy(mesh.NodeID) bool { return false }
 
