@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -28,6 +29,7 @@ const (
 	kindRegistration                 // records, from their anchor to a rendezvous drone
 	kindLookup                       // indexes of handhelds, to a rendezvous drone
 	kindNews                         // records that the neighbor passes on
+	kindUnreachable                  // a record, which may be unknown, for which a datagram could not be delivered
 	kindCopyRequest                  // whether it is for the origin's records as a rendezvous drone, or else for its vicinity
 )
 
@@ -59,11 +61,11 @@ type directory struct {
 }
 
 // start initializes d and registers its handler.
-func (d *directory) start(environment *mesh.Environment, neighbors *neighborTable, forwarder *forwarder, routes *routeTable) {
-	now := environment.Clock.Now()
+func (d *directory) start(config Config, neighbors *neighborTable, forwarder *forwarder, routes *routeTable) {
+	environment, now := config.Environment, config.Environment.Clock.Now()
 	*d = directory{
 		environment: environment, neighbors: neighbors, forwarder: forwarder, routes: routes,
-		ring:      ring{drones: []mesh.NodeID{routes.self}, changeTime: now},
+		ring:      ring{drones: []mesh.NodeID{routes.self}, changeTime: now, vicinityCount: cmp.Or(int(config.Tuning.VicinityDrones), defaultVicinityCount)},
 		news:      news{random: rand.New(rand.NewPCG(environment.Random.Uint64(), 0))},
 		registrar: registrar{sendTime: now, nextRefreshTime: now + minRefreshPeriod},
 		lookups:   lookups{noticeLimiter: rate.NewLimiter(rate.Every(noticeInterval), noticeBurst)},
@@ -202,7 +204,7 @@ func (d *directory) handleDatagram(origin mesh.Peer, payload []byte) {
 	switch kind := reader.Byte(); {
 	case !origin.ID.IsDrone():
 		reader.Fail()
-	case kind == kindRecords || kind == kindRegistration || kind == kindNews:
+	case kind == kindRecords || kind == kindRegistration || kind == kindNews || kind == kindUnreachable:
 		d.readRecords(reader, kind, origin.ID, now)
 	case kind == kindLookup:
 		d.handleLookup(reader, origin.ID, now)
@@ -227,6 +229,8 @@ func (d *directory) readRecords(reader *wire.Reader, kind byte, origin mesh.Node
 		switch isOutdated := d.observeLocation(id, observed); {
 		case kind == kindRecords:
 			d.recordAnswer(id, origin)
+		case kind == kindUnreachable:
+			d.locate(id)
 		case kind == kindNews:
 			d.handleNews(id, origin, isOutdated)
 		case isOutdated:

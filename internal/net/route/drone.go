@@ -56,7 +56,7 @@ func newDroneRole(config Config, neighbors *neighborTable, forwarder *forwarder)
 	}
 	d.topology = newTopology(neighbors, &d.routes, config.MeshRadio)
 	config.Link.SetMeshFilter(d.topology.filterBeacon)
-	d.directory.start(environment, neighbors, forwarder, &d.routes)
+	d.directory.start(config, neighbors, forwarder, &d.routes)
 	return d
 }
 

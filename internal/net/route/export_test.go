@@ -77,3 +77,22 @@ func (r *Router) ScriptAdverts(getAdvert func() Advert) (restore func()) {
 	r.role = scriptedRole{r.drone, getAdvert}
 	return func() { r.role = r.drone }
 }
+
+// GetRendezvousDrones returns the drones at which a drone would register handheld.
+func (r *Router) GetRendezvousDrones(handheld mesh.NodeID) (drones []mesh.NodeID) {
+	for _, replica := range r.directory.ring.getReplicas(handheld) {
+		drones = append(drones, mesh.NodeID(replica))
+	}
+	return drones
+}
+
+// HasRecord reports whether a drone has any record of handheld.
+func (r *Router) HasRecord(handheld mesh.NodeID) bool { return r.directory.getRecord(handheld) != nil }
+
+// DeleteRecord makes a drone forget handheld, as if its registration was lost.
+func (r *Router) DeleteRecord(handheld mesh.NodeID) {
+	if known := r.directory.getRecord(handheld); known != nil {
+		*known = record{}
+		r.directory.count--
+	}
+}

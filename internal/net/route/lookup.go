@@ -20,7 +20,7 @@ const (
 	lookupLifetime = 2 * time.Minute
 	// A drone sends maxLookupCount datagrams in one review. Once both drones have answered, it repeats one lookup per repeatInterval.
 	maxLookupCount, repeatInterval = 16, 2 * time.Second
-	// A drone tells one origin per noticeInterval of an absence, after a burst of noticeBurst.
+	// A drone tells one origin per noticeInterval of an unreachable handheld, after a burst of noticeBurst.
 	noticeInterval, noticeBurst = 100 * time.Millisecond, 20
 	// maxWatchedCount bounds a drone's lookups, and the handhelds that are watched at it. maxWatcherCount bounds the watchers of one.
 	maxWatchedCount, maxWatcherCount = 4096, 256
@@ -151,27 +151,28 @@ func (d *directory) exchangeLocations(e *envelope) {
 	previous, previousCount := e.destinationLocation, e.visitCount
 	e.originLocation, e.destinationLocation = d.getLocation(e.origin.ID), d.getLocation(e.destination)
 	if e.destination.IsHandheld() && !d.isUsable(e.destinationLocation) {
-		if len(e.trace) == 0 {
-			d.locate(e.destination)
-		} else if e.destinationLocation.isAbsent && !previous.isAbsent {
-			d.reportAbsence(e)
-		}
 		_, e.visitCount = d.findRendezvous(e.destination, e.visitCount)
+		switch isExhausted := e.visitCount == replicaCount && previousCount < replicaCount; {
+		case len(e.trace) == 0 && (e.destinationLocation.anchor != 0 || e.visitCount == replicaCount):
+			d.locate(e.destination)
+		case isExhausted || d.isUsable(previous):
+			d.reportUnreachable(e)
+		}
 	}
 	if e.destinationLocation.anchor != previous.anchor || e.visitCount != previousCount {
 		e.trace = e.trace[:0] // the way back may now be the best
 	}
 }
 
-// reportAbsence tells the first drone of e's path, whose record is outdated, that the destination is absent.
-func (d *directory) reportAbsence(e *envelope) {
+// reportUnreachable tells the first drone of e's path, whose record is missing or outdated, that the destination needs a lookup.
+func (d *directory) reportUnreachable(e *envelope) {
 	drone := e.origin.ID
 	if !drone.IsDrone() {
 		drone = e.originLocation.getAnchor()
 	}
 	if drone != 0 && drone != d.routes.self && d.lookups.noticeLimiter.AllowN(time.Unix(0, int64(d.environment.Clock.Now())), 1) {
-		d.environment.Counters["route_absence_notices"]++
-		d.sendRecord(drone, e.destination, mesh.ClassControl)
+		d.environment.Counters["route_unreachable_notices"]++
+		d.sendDatagram(drone, mesh.ClassControl, d.appendRecord(wire.Buffer{kindUnreachable}, e.destination, d.environment.Clock.Now()))
 	}
 }
 

@@ -11,9 +11,9 @@ import (
 const (
 	// replicaCount is the number of rendezvous drones of a handheld.
 	replicaCount = 2
-	// vicinityCount is the number of nearest drones whose handhelds a drone follows by news. It bounds the news that a
+	// defaultVicinityCount is the number of nearest drones whose handhelds a drone follows by news. It bounds the news that a
 	// drone carries, whatever the size of the swarm. See journal/directory.md.
-	vicinityCount = 160
+	defaultVicinityCount = 160
 	// handoverRangeCount is the number of nearest drones from which a handheld comes by a handover.
 	handoverRangeCount = 24
 	// rankingInterval is the longest time for which the ranks of the drones are kept while the same drones are reachable.
@@ -29,8 +29,9 @@ type ring struct {
 	drones     []mesh.NodeID // the reachable ones, by getRingPosition
 	changeTime time.Duration // of drones
 	// ranks holds each drone's index in the order of distances, by drone ID, as of the last time that it was reachable.
-	ranks       []uint16
-	rankingTime time.Duration
+	ranks         []uint16
+	rankingTime   time.Duration
+	vicinityCount int
 }
 
 // getRingPosition is Fibonacci hashing, which spaces consecutive IDs evenly.
@@ -61,7 +62,7 @@ func (r *ring) isAmongNearest(drone mesh.NodeID, count int) bool {
 	return int(drone) >= len(r.ranks) || int(r.ranks[drone]) < count
 }
 
-func (r *ring) isInVicinity(drone mesh.NodeID) bool { return r.isAmongNearest(drone, vicinityCount) }
+func (r *ring) isInVicinity(drone mesh.NodeID) bool { return r.isAmongNearest(drone, r.vicinityCount) }
 
 // updateRing follows the routes.
 func (d *directory) updateRing(now time.Duration) {

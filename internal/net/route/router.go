@@ -24,8 +24,11 @@ const isolationTimeout = 5 * time.Second
 // Tuning selects the router's behavior. The zero value is the default.
 type Tuning struct {
 	// ScopeHops has no effect. It is accepted so that configurations that set it still load.
-	ScopeHops int            `yaml:"scope_hops"`
-	Predict   predict.Tuning `yaml:"predict"`
+	ScopeHops int `yaml:"scope_hops"`
+	// VicinityDrones replaces defaultVicinityCount, unless it is 0. It is only for comparison: with 1, drones get
+	// no news, which saves its traffic and sends more datagrams by the rendezvous drones (journal/directory.md).
+	VicinityDrones uint16         `yaml:"vicinity_drones"`
+	Predict        predict.Tuning `yaml:"predict"`
 }
 
 // Config holds the dependencies of a Router.

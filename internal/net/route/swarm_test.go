@@ -39,10 +39,13 @@ func newTestSwarm(t testing.TB, drones, handhelds []geo.Point) *testSwarm {
 	return newConfiguredSwarm(t, simulator.Config{}, drones, handhelds)
 }
 
-func newConfiguredSwarm(t testing.TB, config simulator.Config, drones, handhelds []geo.Point) *testSwarm {
+func newConfiguredSwarm(t testing.TB, config simulator.Config, drones, handhelds []geo.Point, settings ...string) *testSwarm {
 	t.Helper()
 	const offsetMetres = 1000
 	var text strings.Builder
+	for _, line := range settings {
+		text.WriteString(line + "\n")
+	}
 	text.WriteString("extends: peak.yaml\narea: {width_m: 400000, height_m: 40000}\nmessages: {phases: []}\n")
 	text.WriteString("radio: {drone: {shadowing_sigma_db: 0}, handheld: {shadowing_sigma_db: 0}}\ndrones:\n")
 	for index, p := range drones {

@@ -53,6 +53,7 @@ func (t Tuning) ValidateForField() error {
 		"wifi":                         t.WiFi != WiFiTuning{},
 		"link.disable_parity":          t.Link.DisableParity,
 		"link.disable_grants":          t.Link.DisableGrants,
+		"route.vicinity_drones":        t.Route.VicinityDrones != 0,
 		"route.predict.mode":           cmp.Or(t.Route.Predict.Mode, predict.ModeFused) != predict.ModeFused,
 		"attachment.delivery":          t.Attachment.Delivery != "",
 		"upload.full_counts":           t.Upload.FullCounts,
