@@ -55,6 +55,7 @@ func (r *Requester) handlePlacement(job *openJob, plan bid) {
 		r.countEvent("job_starts_declined")
 		job.recordAnswer(job.ingress, plan.refusal, now)
 		job.closeUploads()
+		hasLostBid := job.best.refusal == ""
 		if job.best = plan; r.transfers.IsShared(job.ingress) { // the start was the round's only offer
 			if job.avoided = job.ingress; plan.refusal == ReasonOverloaded && now-job.startedAt > RefusalTimeout/2 {
 				job.refusedRounds += maxOverloadRounds // it has waited for a turn, and no time is left for another
@@ -62,7 +63,10 @@ func (r *Requester) handlePlacement(job *openJob, plan bid) {
 			r.closeRound(job, now)
 			return
 		}
-		job.refusedRounds++
+		// If a frequent requester has taken the capacity since the bid, the drones only now begin to reserve some for this one.
+		if !hasLostBid || job.roundCount > 1 || r.submissions.isFrequent(now) {
+			job.refusedRounds++
+		}
 		job.Ticket.setReason(plan.refusal, plan.finish)
 		job.phase, job.timerAt = phaseBackoff, now
 	default:
