@@ -20,20 +20,28 @@ func main() {
 	seed := flag.Uint64("seed", 1, "seed of the traces and the load")
 	coverage := flag.Float64("coverage", 0, "directory coverage, 0 to 1, that the load waits for besides readiness")
 	hasNoGPS := flag.Bool("no-gps", false, "give no node a GPS fix")
+	meshRate := flag.Float64("mesh", -1, "send this many datagrams a second from drone to drone, instead of the scenario's messages")
+	var overrides []string
+	flag.Func("set", "override a key of the scenario, as KEY=VALUE; may be repeated", func(override string) error {
+		overrides = append(overrides, override)
+		return nil
+	})
 	flag.Parse()
 	log.SetFlags(0)
 	if flag.NArg() == 0 {
 		log.Fatal("usage: routing-study [flags] SCENARIO.yaml...")
 	}
+	overrides = append(overrides, fmt.Sprintf("seed=%d", *seed), fmt.Sprintf("duration_s=%f", duration.Seconds()))
 	for _, path := range flag.Args() {
-		if err := measureScenario(path, *seed, *duration, *coverage, *hasNoGPS); err != nil {
-			log.Fatal(err)
+		if err := measureScenario(path, overrides, *coverage, *meshRate, *hasNoGPS); err != nil {
+			log.Fatalf("%s: %v", path, err)
 		}
 	}
 }
 
-func measureScenario(path string, seed uint64, duration time.Duration, coverage float64, hasNoGPS bool) error {
-	s, err := scenario.LoadWithOverrides(path, []string{fmt.Sprintf("seed=%d", seed), fmt.Sprintf("duration_s=%f", duration.Seconds())})
+// measureScenario prints the result of routing.MeasureMesh, or that of routing.Measure if meshRate is negative.
+func measureScenario(path string, overrides []string, coverage, meshRate float64, hasNoGPS bool) error {
+	s, err := scenario.LoadWithOverrides(path, overrides)
 	if err != nil {
 		return err
 	}
@@ -41,13 +49,26 @@ func measureScenario(path string, seed uint64, duration time.Duration, coverage 
 	if hasNoGPS {
 		config.WrapNavigator = simulator.RemoveFix
 	}
-	result, err := routing.Measure(config, coverage)
-	if err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	return json.NewEncoder(os.Stdout).Encode(struct {
+	type run struct {
 		Scenario string `json:"scenario"`
 		Seed     uint64 `json:"seed"`
+	}
+	if meshRate >= 0 {
+		result, err := routing.MeasureMesh(config, meshRate)
+		if err != nil {
+			return err
+		}
+		return json.NewEncoder(os.Stdout).Encode(struct {
+			run
+			routing.MeshResult
+		}{run{path, s.Seed}, result})
+	}
+	result, err := routing.Measure(config, coverage)
+	if err != nil {
+		return err
+	}
+	return json.NewEncoder(os.Stdout).Encode(struct {
+		run
 		routing.Result
-	}{path, seed, result})
+	}{run{path, s.Seed}, result})
 }
