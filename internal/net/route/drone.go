@@ -14,7 +14,7 @@ const (
 	// reviewInterval is the period of a drone's pass over its directory.
 	reviewInterval = 250 * time.Millisecond
 	// loopCost is added for a neighbor that the datagram has just passed, or whose route may lead back.
-	loopCost = 8
+	loopCost, sharedReturnCost = 8, 30
 
 	// beaconBudgetSeconds of a link's control budget make one beacon. Ten beacons a second then leave half
 	// of the budget to packet headers and leases.
@@ -159,6 +159,14 @@ func (d *droneRole) readTables(reader *wire.Reader, n *neighbor, now time.Durati
 	d.routes.readRoutes(reader, n)
 }
 
+// getReturnCost returns the cost of a neighbor that a datagram has just passed. It exceeds that of most links.
+func (d *droneRole) getReturnCost() float64 {
+	if d.neighbors.isShared {
+		return sharedReturnCost
+	}
+	return loopCost
+}
+
 // findRelay compares the neighbors by the cost of the link and of the rest of the path, so that datagrams
 // spread over parallel paths as queues grow. A path to a handheld ends at its anchor. If the link from there,
 // or from this drone, is weak, queued or broken, any neighbor that the handheld prefers may deliver instead.
@@ -175,7 +183,7 @@ func (d *droneRole) findRelay(q *query, maxCost float64, now time.Duration) (bes
 			penalty = loopCost
 		}
 		if slices.Contains(q.trace, n.id) {
-			penalty += loopCost
+			penalty += d.getReturnCost()
 		}
 		remaining := float64(m.distance)/hopDistance + exitCost
 		if remaining+penalty+1 >= maxCost {

@@ -26,20 +26,23 @@ const (
 	// A link to any drone is wanted if the route costs more than maxStretch times the link, plus stretchAllowance.
 	maxStretch, stretchAllowance = 2, 4 * hopDistance
 
-	// A link costs two hops if its signal is referenceLossDB below the sender's power, as at referenceMetres with two 6 dBi antennas.
+	// In free space at referenceMetres, with two 6 dBi antennas, a signal is referenceLossDB below the sender's power.
 	referenceLossDB, referenceMetres = 95.5, 1000
+	// A link costs two hops at twoHopMarginDB above that level. In a sparse swarm the level for two hops is lower: sparseMarginDB
+	// above the signal of the drone at the index sparseRank of the ranking.
+	twoHopMarginDB, sparseMarginDB, sparseRank = 0.5, 4, 2
+	// From kneeDB below the level for two hops, the cost grows only by hopsPerWeakDB, so that it stays near sharedSlack.
+	kneeDB, hopsPerWeakDB = 5.5, 2
 	// Up to maxShadowingDB of the difference between a signal and that of free space is assumed to pass, and positionWeight of it is disregarded.
-	maxShadowingDB, positionWeight = 4, 0.7
+	maxShadowingDB, positionWeight = 4, 0.8
 	// rangeLifetime is how long a distance counts after the link has ended.
 	rangeLifetime = 10 * time.Second
 	// defaultMeshPowerDBm is assumed for a radio that the node does not configure.
 	defaultMeshPowerDBm = 27
 	// minSignalDBm leaves 5 dB above what the slowest rate needs.
 	minSignalDBm = -86
-	// maxSharedLinkDistance is the distance of a link at about minSignalDBm.
-	maxSharedLinkDistance = 64 * hopDistance
 	// signalWeight is the weight of one beacon in the mean signal level.
-	signalWeight = 0.2
+	signalWeight = 0.1
 
 	// listeningTime is how long a new drone collects beacons before it selects. Every drone sends one in that time.
 	listeningTime = 1100 * time.Millisecond
@@ -51,7 +54,7 @@ const (
 	minLinkLifetime = 3 * time.Second
 	// A link that connectivity needs is requested after bridgeDelay and bridgeDelayPerHop for each hop of its cost. The shortest
 	// link across a gap thus comes first, and its routes make the others unnecessary.
-	bridgeDelay, bridgeDelayPerHop = 500 * time.Millisecond, 200 * time.Millisecond
+	bridgeDelay, bridgeDelayPerHop = 500 * time.Millisecond, 100 * time.Millisecond
 	// bootLinkCount is the number of links that a drone without any requests at once.
 	bootLinkCount = 3
 )
@@ -59,8 +62,16 @@ const (
 // MeshRadio is the mesh radio of a drone that configures it itself.
 type MeshRadio interface {
 	GetPowerDBm() float64
-	// SetRange sets the distance up to which unicasts are acknowledged.
-	SetRange(metres float64)
+	// Adapt changes the radio's settings to suit surroundings.
+	Adapt(surroundings MeshSurroundings)
+}
+
+// MeshSurroundings describes the other drones on a mesh radio's channel.
+type MeshSurroundings struct {
+	// HeardCount is the number of drones whose beacons arrive, all of which contend for the channel.
+	HeardCount int
+	// The longest distance and the weakest signal of the drones that the radio may have to address.
+	MaxRangeMetres, MinSignalDBm float64
 }
 
 // heardDrone is what the mesh beacons of one drone show.
@@ -89,7 +100,9 @@ type topology struct {
 	routes       *routeTable
 	radio        MeshRadio // may be nil
 	referenceDBm float64
+	twoHopDBm    float64       // the signal of a link that costs two hops
 	startTime    time.Duration // of the first beacon
+	hasReviewed  bool
 
 	heard   []*heardDrone // by drone ID
 	ranking []*heardDrone // strongest first, as of the latest review
@@ -100,7 +113,7 @@ func newTopology(neighbors *neighborTable, routes *routeTable, meshRadio MeshRad
 	if meshRadio != nil {
 		powerDBm = meshRadio.GetPowerDBm()
 	}
-	return topology{neighbors: neighbors, routes: routes, radio: meshRadio, referenceDBm: powerDBm - referenceLossDB}
+	return topology{neighbors: neighbors, routes: routes, radio: meshRadio, referenceDBm: powerDBm - referenceLossDB, twoHopDBm: powerDBm - referenceLossDB + twoHopMarginDB}
 }
 
 func (t *topology) getHeard(id mesh.NodeID) *heardDrone {
@@ -129,10 +142,23 @@ func (t *topology) filterBeacon(id mesh.NodeID, address radio.Address, signalDBm
 	return h.isNearby || h.isWanted || t.routes.getHeld(id) != nil
 }
 
-// getDistance returns the distance of a link to h. It grows with the square of the length, as the airtime of a byte does
-// and the area in which no other frame may be sent.
+// getDistance returns the distance of a link to h. Its cost grows with the fourth power of its length, because the frames of a
+// long link are both slower and lost to more of the other senders.
 func (t *topology) getDistance(h *heardDrone) int {
-	return min(toDistance(1+math.Pow(10, (t.referenceDBm-h.expectedDBm)/10)), maxSharedLinkDistance)
+	const decibelsPerDecade = 5
+	weaknessDB := t.twoHopDBm - h.expectedDBm
+	return toDistance(1 + math.Pow(10, min(weaknessDB, kneeDB)/decibelsPerDecade) + hopsPerWeakDB*max(weaknessDB-kneeDB, 0))
+}
+
+// updateTwoHopLevel lowers twoHopDBm slowly while the nearest drones are far.
+func (t *topology) updateTwoHopLevel(isFirst bool) {
+	const maxStepDB = 0.1
+	level := t.referenceDBm + twoHopMarginDB
+	level = min(level, max(t.ranking[min(sparseRank, len(t.ranking)-1)].expectedDBm, minSignalDBm)+sparseMarginDB)
+	if !isFirst {
+		level = min(max(level, t.twoHopDBm-maxStepDB), t.twoHopDBm+maxStepDB)
+	}
+	t.twoHopDBm = level
 }
 
 // estimateLink sets h.expectedDBm and h.rangeMetres.
@@ -157,7 +183,7 @@ func (t *topology) updateLinkDistance(n *neighbor, now time.Duration) {
 		n.linkDistance = min(toDistance(t.neighbors.getLinkCost(n, now)), maxLinkDistance)
 		return
 	}
-	const noiseDivisor, maxStep = 6, sharedSlack / 2
+	const noiseDivisor, maxStep = 6, sharedSlack / 4
 	distance := t.getDistance(h)
 	if change := distance - n.linkDistance; !n.hasSignalDistance {
 		n.linkDistance, n.hasSignalDistance = distance, true
@@ -187,7 +213,11 @@ func (t *topology) countReplacements(id mesh.NodeID, limit float64) (count int) 
 func (t *topology) hasDetour(id mesh.NodeID, limit int) bool {
 	for n := range t.routes.listAdvertisers {
 		m := n.getMetric(id)
-		if n.id != id && m.isValid && n.linkDistance+int(m.distance) <= limit && int(m.distance) < int(t.routes.routes[id].distance)+n.linkDistance/2 {
+		if n.id == id || !m.isValid || n.linkDistance+int(m.distance) > limit {
+			continue
+		}
+		// Of two drones that are about equally far, only one relies on the other.
+		if excess := int(m.distance) - int(t.routes.routes[id].distance); excess < -n.linkDistance/2 || excess < n.linkDistance/2 && n.id < t.routes.self {
 			return true
 		}
 	}
@@ -203,7 +233,9 @@ func (t *topology) reviewLinks(now time.Duration, hasAllRoutes bool) {
 		t.estimateLink(h, now)
 	}
 	slices.SortStableFunc(t.ranking, func(a, b *heardDrone) int { return cmp.Compare(b.expectedDBm, a.expectedDBm) })
-	defer t.coverLinks()
+	t.updateTwoHopLevel(!t.hasReviewed)
+	t.hasReviewed = true
+	defer t.adaptRadio(now)
 	isCandidate := func(h *heardDrone) bool { return now-h.heardTime < hearingTimeout && h.signalDBm >= minSignalDBm }
 	rank, wantedCount, isWaiting := 0, 0, false
 	for _, h := range t.ranking {
@@ -246,16 +278,18 @@ func (t *topology) reviewLinks(now time.Duration, hasAllRoutes bool) {
 	}
 }
 
-// coverLinks makes the radio wait long enough for the acknowledgements of the farthest drone that it may address.
-func (t *topology) coverLinks() {
-	metres := 0.0
+func (t *topology) adaptRadio(now time.Duration) {
+	var surroundings MeshSurroundings
 	for _, h := range t.ranking {
+		if now-h.heardTime < rangeLifetime {
+			surroundings.HeardCount++
+		}
 		if n := t.neighbors.getNeighbor(h.id); h.isNearby || h.isWanted || n != nil && n.isSelected {
-			metres = max(metres, h.rangeMetres)
+			surroundings.MaxRangeMetres, surroundings.MinSignalDBm = max(surroundings.MaxRangeMetres, h.rangeMetres), min(surroundings.MinSignalDBm, h.expectedDBm)
 		}
 	}
 	if t.radio != nil {
-		t.radio.SetRange(metres)
+		t.radio.Adapt(surroundings)
 	}
 }
 

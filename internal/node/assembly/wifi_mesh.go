@@ -4,25 +4,33 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"math/bits"
 
-	"github.com/vuhara/swarmnet/internal/net/link"
 	"github.com/vuhara/swarmnet/internal/net/radio"
 	"github.com/vuhara/swarmnet/internal/net/route"
 )
 
-// The defaults of the radios between drones. journal/mesh-radio-settings.md has the measurements.
+// The settings of the mesh radio. journal/mesh-radio-settings.md has the measurements.
 const (
-	minCoverageClass = 6
+	minCoverageClass = 5
 	// rangeMarginMetres covers the drift of a drone between two of its beacons.
 	rangeMarginMetres     = 200
 	meshRTSThresholdBytes = 3000
+	// The window of batches has at least slotsPerDrone slots for each drone that is heard, within these bounds.
+	slotsPerDrone, minBatchSlots, maxBatchSlots = 4, 32, 512
+	// The slowest rate, whose frames silence the most drones for the longest time, is used only below slowRateDBm.
+	slowRateDBm = -82
+	// From crowdedCount drones, a wide channel uses only the rates in crowdedRateMask. Rate control would otherwise choose
+	// rates at which a third of the frames are lost to other senders, and a retry costs more than a short frame's bytes.
+	crowdedCount, crowdedRateMask = 48, 0b1111
 )
 
 // meshRadio implements route.MeshRadio.
 type meshRadio struct {
-	device           radio.Device
-	settings         radio.Settings
-	minCoverageClass uint8
+	device   radio.Device
+	channel  radio.ChannelInfo
+	tuning   DeviceTuning
+	settings radio.Settings
 }
 
 // newMeshRadio puts the mesh radios of all drones on one channel, so that channels never split the swarm. It returns nil
@@ -30,36 +38,60 @@ type meshRadio struct {
 func newMeshRadio(devices []radio.Device, tuning WiFiTuning) (route.MeshRadio, error) {
 	for _, device := range devices {
 		if device.GetRole() == radio.RoleMesh {
-			settings := tuning.Mesh.getMeshSettings(device.ListChannels()[0])
-			if err := device.Configure(settings); err != nil {
+			r := &meshRadio{device: device, channel: device.ListChannels()[0], tuning: tuning.Mesh}
+			r.settings = r.getSettings(route.MeshSurroundings{MinSignalDBm: math.Inf(-1)})
+			if err := device.Configure(r.settings); err != nil {
 				return nil, fmt.Errorf("tuning.wifi.mesh: %w", err)
 			}
-			return &meshRadio{device, settings, settings.CoverageClass}, nil
+			return r, nil
 		}
 	}
 	return nil, nil
 }
 
+// GetPowerDBm implements route.MeshRadio.
 func (r *meshRadio) GetPowerDBm() float64 { return r.settings.PowerDBm }
 
-// SetRange raises the coverage class above the configured one while metres needs that.
-func (r *meshRadio) SetRange(metres float64) {
-	settings := r.settings
-	settings.CoverageClass = max(r.minCoverageClass, uint8(min(math.Ceil((metres+rangeMarginMetres)/radio.CoverageClassM), math.MaxUint8)))
-	if settings != r.settings && r.device.Configure(settings) == nil {
+// Adapt implements route.MeshRadio. It never changes the channel or its width, so the radio keeps its queue and its peers.
+func (r *meshRadio) Adapt(surroundings route.MeshSurroundings) {
+	if settings := r.getSettings(surroundings); settings != r.settings && r.device.Configure(settings) == nil {
 		r.settings = settings
 	}
 }
 
-// getMeshSettings selects channel at its full width and power, unless t overrides that.
-func (t DeviceTuning) getMeshSettings(channel radio.ChannelInfo) radio.Settings {
+// getSettings returns the first channel at its full width and power with the settings for surroundings, unless r.tuning
+// overrides them. Its coverage class is only a minimum.
+func (r *meshRadio) getSettings(surroundings route.MeshSurroundings) radio.Settings {
+	t := r.tuning
 	settings := radio.Settings{
-		Channel: cmp.Or(t.Channel, channel.Number), WidthMHz: cmp.Or(t.WidthMHz, channel.MaxWidthMHz), PowerDBm: cmp.Or(t.PowerDBm, channel.MaxPowerDBm),
-		CoverageClass: cmp.Or(t.CoverageClass, minCoverageClass), RTSThresholdBytes: cmp.Or(t.RTSThresholdBytes, meshRTSThresholdBytes), RateMask: t.RateMask, MinSignalDBm: t.MinSignalDBm,
+		Channel: cmp.Or(t.Channel, r.channel.Number), WidthMHz: cmp.Or(t.WidthMHz, r.channel.MaxWidthMHz), PowerDBm: cmp.Or(t.PowerDBm, r.channel.MaxPowerDBm),
+		RTSThresholdBytes: cmp.Or(t.RTSThresholdBytes, meshRTSThresholdBytes), MinSignalDBm: t.MinSignalDBm, Windows: getMeshWindows(surroundings.HeardCount),
 	}
-	settings.Windows = link.GetContentionWindows(radio.RoleMesh)
+	neededClass := math.Ceil((surroundings.MaxRangeMetres + rangeMarginMetres) / radio.CoverageClassM)
+	settings.CoverageClass = max(cmp.Or(t.CoverageClass, minCoverageClass), uint8(min(neededClass, math.MaxUint8)))
+	mask := uint8(math.MaxUint8)
+	if surroundings.MinSignalDBm >= slowRateDBm {
+		mask &^= 1
+	}
+	if surroundings.HeardCount >= crowdedCount && settings.WidthMHz == 80 {
+		mask &= crowdedRateMask
+	}
+	settings.RateMask = cmp.Or(t.RateMask, mask)
 	if t.MinWindowSlots != 0 {
 		settings.Windows[radio.CategoryBestEffort] = radio.ContentionWindow{Min: t.MinWindowSlots, Max: max(t.MinWindowSlots, maxWindowSlots)}
 	}
 	return settings
+}
+
+// getMeshWindows returns contention windows in proportion to heardCount. Those of batches do not double after a loss, because a
+// blocked link's attempts would then stop the radio's other links for a second.
+func getMeshWindows(heardCount int) [radio.CategoryCount]radio.ContentionWindow {
+	slots := uint16(1) << bits.Len(uint(min(max(slotsPerDrone*heardCount, minBatchSlots), maxBatchSlots)-1))
+	getWindow := func(minSlots, maxSlots uint16) radio.ContentionWindow {
+		return radio.ContentionWindow{Min: max(minSlots, 16) - 1, Max: max(maxSlots, 64) - 1}
+	}
+	return [...]radio.ContentionWindow{
+		radio.CategoryVoice: getWindow(slots/32, slots/8), radio.CategoryVideo: getWindow(slots/8, slots/2),
+		radio.CategoryBestEffort: getWindow(slots, slots), radio.CategoryBackground: getWindow(slots/2, 2*slots),
+	}
 }

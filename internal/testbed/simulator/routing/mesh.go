@@ -20,7 +20,7 @@ const (
 	// Of the datagrams, anywhereShare go to any drone and postShare to or from the one at the command post. The others go
 	// to one of the nearestCount nearest drones.
 	anywhereShare, postShare, nearestCount = 0.2, 0.08, 3
-	urgentShare                            = 0.02
+	urgentShare = 0.002
 	meshProbeBytes                         = 200
 	meshStepTime, meshDrainTime            = 2 * time.Millisecond, 5 * time.Second
 	sampleInterval                         = 250 * time.Millisecond
