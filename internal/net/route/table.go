@@ -25,7 +25,7 @@ const (
 	maxDistance     = math.MaxUint16
 	// sharedSlack is added to the slack on a shared channel, where links are few and numbers advance slowly. It covers
 	// the detour around a dead drone. sharedTolerance is added to the tolerance, since each change costs frames.
-	sharedSlack, sharedTolerance = 12 * hopDistance, 2 * hopDistance
+	sharedSlack, sharedTolerance = 6 * hopDistance, 2 * hopDistance
 	// maxSequenceLag is how far a number may be behind and still count as outdated. For a retracted route,
 	// one that is further behind is new: the drone has restarted, or the number has wrapped.
 	maxSequenceLag = 8

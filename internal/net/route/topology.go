@@ -183,7 +183,7 @@ func (t *topology) updateLinkDistance(n *neighbor, now time.Duration) {
 		n.linkDistance = min(toDistance(t.neighbors.getLinkCost(n, now)), maxLinkDistance)
 		return
 	}
-	const noiseDivisor, maxStep = 6, sharedSlack / 4
+	const noiseDivisor, maxStep = 6, sharedSlack / 2
 	distance := t.getDistance(h)
 	if change := distance - n.linkDistance; !n.hasSignalDistance {
 		n.linkDistance, n.hasSignalDistance = distance, true

@@ -20,7 +20,7 @@ const (
 	// Of the datagrams, anywhereShare go to any drone and postShare to or from the one at the command post. The others go
 	// to one of the nearestCount nearest drones.
 	anywhereShare, postShare, nearestCount = 0.2, 0.08, 3
-	urgentShare = 0.002
+	urgentShare                            = 0.002
 	meshProbeBytes                         = 200
 	meshStepTime, meshDrainTime            = 2 * time.Millisecond, 5 * time.Second
 	sampleInterval                         = 250 * time.Millisecond
@@ -38,7 +38,10 @@ type MeshResult struct {
 	BusyPercent float64 `json:"busy_percent"`
 	MeanDegree  float64 `json:"mean_degree"`
 	// UnreachablePPM is the share of the pairs of running drones without a route, in millionths.
-	UnreachablePPM   float64            `json:"unreachable_ppm"`
+	UnreachablePPM float64 `json:"unreachable_ppm"`
+	// The mean and the longest time for which a drone still has a route to one that has stopped.
+	MeanNoticeS      float64            `json:"mean_notice_s"`
+	MaxNoticeS       float64            `json:"max_notice_s"`
 	ControlBytesPerS float64            `json:"control_bytes_per_s"`
 	CountersPerS     map[string]float64 `json:"counters_per_s"`
 }
@@ -57,6 +60,9 @@ type meshStudy struct {
 	nearest [][]mesh.NodeID // by index in drones
 	post    mesh.NodeID
 
+	stopped []mesh.NodeID
+	// staleTimes holds, for each pair of a running and a stopped drone, the time for which the first has had a route to the second.
+	staleTimes                      map[[2]mesh.NodeID]time.Duration
 	surveys                         map[mesh.NodeID]mesh.Channel
 	busyTime, surveyedTime          time.Duration
 	sampleCount, linkCount          int
@@ -70,7 +76,7 @@ func MeasureMesh(config simulator.Config, datagramsPerSecond float64) (MeshResul
 	if err != nil {
 		return MeshResult{}, err
 	}
-	w := &meshStudy{study: study{Swarm: swarm, payload: make([]byte, meshProbeBytes)}, surveys: map[mesh.NodeID]mesh.Channel{}}
+	w := &meshStudy{study: study{Swarm: swarm, payload: make([]byte, meshProbeBytes)}, surveys: map[mesh.NodeID]mesh.Channel{}, staleTimes: map[[2]mesh.NodeID]time.Duration{}}
 	w.random, w.FilterDatagram = rand.New(rand.NewPCG(w.Scenario.Seed, 0)), w.interceptMeshProbe
 	if !w.RunUntil(bootTimeout, w.IsReady) {
 		return MeshResult{}, errors.New("the swarm was not ready after " + bootTimeout.String())
@@ -102,10 +108,12 @@ func MeasureMesh(config simulator.Config, datagramsPerSecond float64) (MeshResul
 // sampleDrones finds the running drones and their nearest ones, and records their links, routes and surveys.
 func (w *meshStudy) sampleDrones() {
 	positions := map[mesh.NodeID]geo.Point{}
-	w.drones, w.nearest = w.drones[:0], w.nearest[:0]
+	w.drones, w.stopped, w.nearest = w.drones[:0], w.stopped[:0], w.nearest[:0]
 	for index := range w.Scenario.GetDroneCount() {
 		if id := mesh.DroneID(index); w.IsRunning(id) {
 			w.drones, positions[id] = append(w.drones, id), w.GetPosition(id)
+		} else {
+			w.stopped = append(w.stopped, id)
 		}
 	}
 	sortByDistance := func(p geo.Point) []mesh.NodeID {
@@ -122,6 +130,11 @@ func (w *meshStudy) sampleDrones() {
 		for _, other := range w.drones {
 			if !router.IsReachable(other) {
 				w.unreachablePairCount++
+			}
+		}
+		for _, other := range w.stopped {
+			if router.IsReachable(other) {
+				w.staleTimes[[2]mesh.NodeID{id, other}] += sampleInterval
 			}
 		}
 		if len(links) > 0 {
@@ -187,6 +200,11 @@ func (w *meshStudy) summarizeMeshProbes(result *MeshResult) {
 	result.P50MS, result.P99MS, result.UrgentP99MS = getPercentile(mesh.ClassMessage, 0.5), getPercentile(mesh.ClassMessage, 0.99), getPercentile(mesh.ClassUrgent, 0.99)
 	result.LossPercent = 100 * float64(lostCount) / float64(max(len(w.sent), 1))
 	result.BusyPercent = 100 * float64(w.busyTime) / float64(max(w.surveyedTime, 1))
+	var staleSum time.Duration
+	for _, staleTime := range w.staleTimes {
+		staleSum, result.MaxNoticeS = staleSum+staleTime, max(result.MaxNoticeS, staleTime.Seconds())
+	}
+	result.MeanNoticeS = staleSum.Seconds() / float64(max(len(w.staleTimes), 1))
 	result.MeanDegree = float64(w.linkCount) / float64(w.sampleCount)
 	result.UnreachablePPM = 1e6 * float64(w.unreachablePairCount) / float64(w.pairCount)
 }
