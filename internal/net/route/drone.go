@@ -8,6 +8,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/net/link"
+	"github.com/vuhara/swarmnet/internal/net/radio"
 )
 
 const (
@@ -34,30 +35,40 @@ type droneRole struct {
 	forwarder   *forwarder
 	routes      routeTable
 	topology    topology
+	updater     updater
 	directory   directory
 	status      []byte
 	unheard     []mesh.NodeID // the handhelds whose anchor this is, and that have no link to it, as of the latest review
 
-	routeGrowth                 growthMeter
-	nextReviewTime, refreshTime time.Duration
-	updateBuffer                wire.Buffer
-	reachableObservers          []func(mesh.NodeID)
+	routeGrowth        growthMeter
+	nextReviewTime     time.Duration
+	reachableObservers []func(mesh.NodeID)
 }
 
 func newDroneRole(config Config, neighbors *neighborTable, forwarder *forwarder) *droneRole {
 	environment, now := config.Environment, config.Environment.Clock.Now()
 	d := &droneRole{
 		environment: environment, neighbors: neighbors, forwarder: forwarder,
-		routeGrowth: growthMeter{time: now}, nextReviewTime: now, refreshTime: now,
+		routeGrowth: growthMeter{time: now}, nextReviewTime: now,
 		routes: routeTable{
 			self: environment.Self.ID, neighbors: neighbors, isMember: config.Keyring.IsMember,
 			reachableCount: 1, sequence: uint8(environment.Random.Uint32()),
 		},
 	}
 	d.topology = newTopology(neighbors, &d.routes, config.MeshRadio)
-	config.Link.SetMeshFilter(d.topology.filterBeacon)
+	d.updater = updater{linkGraph: linkGraph{routes: &d.routes}, neighbors: neighbors, topology: &d.topology, handleNewContact: d.directory.requestVicinity}
+	config.Link.SetMeshFilter(d.filterBeacon)
 	d.directory.start(config, neighbors, forwarder, &d.routes)
 	return d
+}
+
+// filterBeacon implements link.MeshFilter, which is called only on a shared channel.
+func (d *droneRole) filterBeacon(id mesh.NodeID, address radio.Address, signalDBm float64) bool {
+	isAdmitted := d.topology.recordBeacon(id, address, signalDBm)
+	if !d.neighbors.isShared {
+		d.updater.start(d.environment.Clock.Now())
+	}
+	return isAdmitted
 }
 
 func (d *droneRole) runTimers(now time.Duration) {
@@ -69,27 +80,18 @@ func (d *droneRole) runTimers(now time.Duration) {
 			d.directory.requestReplicas()
 		}
 		if d.neighbors.isShared {
-			d.routes.expireHolds(now)
 			d.topology.reviewLinks(now, d.hasAllRoutes(now))
-			d.selectLinks(now)
+			d.updater.review(now)
 		}
 	}
 	if d.neighbors.isShared {
-		d.sendUpdates(now)
+		d.updater.runTimers(now)
 	}
 }
 
 func (d *droneRole) handleLinkUp(n *neighbor) {
-	if !n.id.IsDrone() || !d.neighbors.isShared {
-		return
-	}
-	held := d.routes.getHeld(n.id)
-	n.isRequested = held != nil && held.isRequested
-	d.selectLink(n, d.environment.Clock.Now())
-	if held != nil && n.isSelected && held.peer == n.peer {
-		d.routes.endHold(held, n)
-	} else if held != nil {
-		d.routes.endHold(held, nil)
+	if n.id.IsDrone() && d.neighbors.isShared {
+		d.updater.handleLinkUp(n, d.environment.Clock.Now())
 	}
 }
 
@@ -97,7 +99,7 @@ func (d *droneRole) handleLinkDown(n *neighbor) {
 	if d.neighbors.isShared && n.metrics != nil {
 		n.holdEndTime, d.routes.held = n.link.GetHeardTime()+holdTime, append(d.routes.held, n)
 		d.environment.Counters["route_holds"]++
-	} else if n.id.IsDrone() {
+	} else if n.id.IsDrone() && !d.neighbors.isShared {
 		d.routes.recomputeRoutesVia(n)
 	} else if known := d.directory.getRecord(n.id); known != nil {
 		known.linkDownTime = d.environment.Clock.Now()
@@ -117,7 +119,7 @@ func (d *droneRole) appendBeacon(buffer wire.Buffer, radioInterface link.Interfa
 	}
 	buffer = appendEstimate(buffer, d.neighbors.meshPredictor.TakeEstimate())
 	if d.neighbors.isShared {
-		return buffer // the tables travel in updates
+		return buffer // link lists travel in updates
 	}
 	return d.routes.appendRoutes(buffer, limit, now)
 }
@@ -145,14 +147,13 @@ func (d *droneRole) readBeacon(reader *wire.Reader, n *neighbor, now time.Durati
 	}
 	d.neighbors.readDroneHeader(reader, n)
 	d.neighbors.meshPredictor.AddEstimate(readEstimate(reader))
-	if reader.More() { // the neighbor's channel is not shared, as far as it knows, so it uses every link
-		n.isRequested = true
-		d.selectLink(n, now)
-		d.readTables(reader, n, now)
+	if !reader.More() {
+		return
 	}
-}
-
-func (d *droneRole) readTables(reader *wire.Reader, n *neighbor, now time.Duration) {
+	if d.neighbors.isShared { // the neighbor has had no update yet
+		n.requestEndTime = now + requestLifetime
+		return
+	}
 	if isFirstTable := !n.getMetric(n.id).isValid; isFirstTable && !d.routes.isReachable(n.id) {
 		d.directory.requestVicinity(n.id)
 	}
@@ -179,7 +180,7 @@ func (d *droneRole) findRelay(q *query, maxCost float64, now time.Duration) (bes
 			m.distance = 0
 		case !m.isValid || n.id == q.destination:
 			continue
-		case d.routes.routes[target].mayLeadBack(n, m):
+		case !d.neighbors.isShared && d.routes.routes[target].mayLeadBack(n, m):
 			penalty = loopCost
 		}
 		if slices.Contains(q.trace, n.id) {

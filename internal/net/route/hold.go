@@ -35,20 +35,17 @@ func (t *routeTable) getHeld(id mesh.NodeID) *neighbor {
 	return nil
 }
 
-// endHold removes the held neighbor n. If its link has resumed, successor takes over its routes, and is nil otherwise.
-func (t *routeTable) endHold(n, successor *neighbor) {
-	t.held = slices.DeleteFunc(t.held, func(other *neighbor) bool { return other == n })
-	if successor != nil {
-		successor.metrics, successor.linkDistance = n.metrics, n.linkDistance
-	}
-	t.recomputeRoutesVia(n)
+// takeHeld ends the hold of the neighbor id and returns it, or nil.
+func (t *routeTable) takeHeld(id mesh.NodeID) *neighbor {
+	held := t.getHeld(id)
+	t.held = deleteNeighbor(t.held, held)
+	return held
 }
 
-func (t *routeTable) expireHolds(now time.Duration) {
-	for index := len(t.held) - 1; index >= 0; index-- {
-		if n := t.held[index]; now >= n.holdEndTime {
-			t.neighbors.environment.Counters["route_holds_expired"]++
-			t.endHold(n, nil)
-		}
-	}
+// expireHolds reports whether a hold has ended.
+func (t *routeTable) expireHolds(now time.Duration) bool {
+	count := len(t.held)
+	t.held = slices.DeleteFunc(t.held, func(n *neighbor) bool { return now >= n.holdEndTime })
+	t.neighbors.environment.Counters["route_holds_expired"] += uint64(count - len(t.held))
+	return len(t.held) < count
 }

@@ -19,7 +19,6 @@ const filterInterval = 90 * time.Millisecond
 type neighbor struct {
 	link *link.Neighbor
 	id   mesh.NodeID
-	peer mesh.Peer // as of link-up
 
 	cost          float64
 	costTime      time.Duration
@@ -93,7 +92,7 @@ func (t *neighborTable) getHandhelds() []*link.Neighbor {
 func (t *neighborTable) addNeighbor(up *link.Neighbor) *neighbor {
 	outdatedTime := t.environment.Clock.Now() - time.Second
 	// The link has no measurements until its first beacon.
-	n := &neighbor{link: up, id: up.Peer.ID, peer: up.Peer, costTime: outdatedTime, filteredTime: outdatedTime, linkDistance: maxLinkDistance / 2, predictor: t.accessPredictor}
+	n := &neighbor{link: up, id: up.Peer.ID, costTime: outdatedTime, filteredTime: outdatedTime, linkDistance: maxLinkDistance / 2, predictor: t.accessPredictor}
 	up.Context = n
 	if n.id.IsDrone() {
 		n.predictor = cmp.Or(t.meshPredictor, t.accessPredictor)

@@ -207,7 +207,7 @@ func (h *linkHandler) HandleDatagram(from *link.Neighbor, class mesh.Class, data
 	case data[0] == kindLeave:
 		h.access.handleLeave(from.Peer.ID)
 	case data[0] == kindUpdate && h.drone != nil:
-		h.drone.handleUpdate(from.Context.(*neighbor), data[1:])
+		h.drone.updater.handleUpdate(from.Context.(*neighbor), data[1:], h.environment.Clock.Now())
 	default:
 		h.deliverPayload(from.Peer, mesh.Protocol(data[0]), data[1:])
 	}

@@ -23,9 +23,6 @@ const (
 	// maxLinkDistance limits how far one bad link moves all the distances behind it.
 	maxLinkDistance = 5 * hopDistance
 	maxDistance     = math.MaxUint16
-	// sharedSlack is added to the slack on a shared channel, where links are few and numbers advance slowly. It covers
-	// the detour around a dead drone. sharedTolerance is added to the tolerance, since each change costs frames.
-	sharedSlack, sharedTolerance = 6 * hopDistance, 2 * hopDistance
 	// maxSequenceLag is how far a number may be behind and still count as outdated. For a retracted route,
 	// one that is further behind is new: the drone has restarted, or the number has wrapped.
 	maxSequenceLag = 8
@@ -89,13 +86,9 @@ func (t *routeTable) isReachable(id mesh.NodeID) bool {
 }
 
 // isFeasible reports whether a neighbor's metric may become the route.
-func (t *routeTable) isFeasible(r *route, m metric) bool {
-	lead, slack := int8(m.sequence-r.sequence), hopDistance+getTolerance(r.lowest)
-	isComparable := lead == 0
-	if t.neighbors.isShared { // a neighbor's number often lags by an update, and the slack alone ends a loop
-		isComparable, slack = lead >= -maxSequenceLag, slack+sharedSlack
-	}
-	return m.isValid && (lead > 0 || isComparable && int(m.distance) < int(r.lowest)+slack || r.via == nil && lead < -maxSequenceLag)
+func (r *route) isFeasible(m metric) bool {
+	lead := int8(m.sequence - r.sequence)
+	return m.isValid && (lead > 0 || lead == 0 && int(m.distance) < int(r.lowest)+hopDistance+getTolerance(r.lowest) || r.via == nil && lead < -maxSequenceLag)
 }
 
 // mayLeadBack reports whether the metric m of the neighbor n could have been derived from this route.
@@ -111,10 +104,10 @@ func (r *route) mayLeadBack(n *neighbor, m metric) bool {
 func (t *routeTable) recomputeRoute(id mesh.NodeID) {
 	r, best, bestRank := &t.routes[id], 0, maxDistance
 	var via *neighbor
-	for n := range t.listAdvertisers {
+	for _, n := range t.neighbors.drones {
 		m := n.getMetric(id)
 		distance := int(m.distance) + n.linkDistance
-		if distance >= bestRank || !t.isFeasible(r, m) {
+		if distance >= bestRank || !r.isFeasible(m) {
 			continue
 		}
 		rank := distance
@@ -131,12 +124,12 @@ func (t *routeTable) recomputeRoute(id mesh.NodeID) {
 	r.via, r.distance = via, uint16(best)
 	if via != nil {
 		t.reachableCount++
-		if sequence := via.metrics[id].sequence; int8(sequence-r.sequence) > 0 || int8(sequence-r.sequence) < -maxSequenceLag {
+		if sequence := via.metrics[id].sequence; sequence != r.sequence {
 			r.sequence, r.previousLowest, r.lowest = sequence, r.lowest, maxDistance
 		}
 		r.lowest = min(r.lowest, r.distance)
 	}
-	if !r.isQueued && t.hasChanged(r) {
+	if !r.isQueued && r.hasChanged() {
 		t.changes, r.isQueued = append(t.changes, id), true
 	}
 }
@@ -149,11 +142,8 @@ func (t *routeTable) recomputeRoutesVia(n *neighbor) {
 	}
 }
 
-func (t *routeTable) hasChanged(r *route) bool {
+func (r *route) hasChanged() bool {
 	change := int(max(r.distance, r.advertised) - min(r.distance, r.advertised))
-	if t.neighbors.isShared {
-		return (r.distance == 0) != (r.advertised == 0) || change > getTolerance(r.advertised)+sharedTolerance
-	}
 	// Growth may be a loop, which ends sooner if it counts at the full beacon rate.
 	mayBeLoop := r.distance >= r.advertised+hopDistance-1
 	return (r.distance == 0) != (r.advertised == 0) || mayBeLoop || change > getTolerance(r.advertised)
@@ -184,6 +174,9 @@ func (t *routeTable) acceptMetric(n *neighbor, id mesh.NodeID, m metric) {
 
 // appendRoutes appends this drone's sequence number, the queued changes and the next routes of the rotation.
 // The changes and the rotation may each take half of what is left until buffer has limit bytes.
+//
+// A route is a field, its ID unless that follows the previous one, and its sequence number. The field is
+// twice the distance plus 2, plus 1 if the ID is present. A zero field ends the list.
 func (t *routeTable) appendRoutes(buffer wire.Buffer, limit int, now time.Duration) wire.Buffer {
 	for _, n := range t.neighbors.drones {
 		n.linkDistance = min(toDistance(t.neighbors.getLinkCost(n, now)), maxLinkDistance)
@@ -191,54 +184,36 @@ func (t *routeTable) appendRoutes(buffer wire.Buffer, limit int, now time.Durati
 	if t.cursor == 0 {
 		t.sequence++
 	}
-	w := routeWriter{buffer: buffer.Byte(t.sequence)}
-	t.announceChanges(&w, (len(w.buffer)+limit)/2)
-	end := (len(w.buffer) + limit) / 2
+	buffer = buffer.Byte(t.sequence)
+	var previous mesh.NodeID
+	appendRoute := func(id mesh.NodeID, r *route) {
+		if field := 2*int(r.distance) + 2; id == previous+1 {
+			buffer = buffer.Size(field)
+		} else {
+			buffer = buffer.Size(field + 1).Node(id)
+		}
+		buffer, previous, r.advertised = buffer.Byte(r.sequence), id, r.distance
+	}
+	for end := (len(buffer) + limit) / 2; len(t.changes) > 0 && len(buffer) < end; t.changes = t.changes[1:] {
+		r := &t.routes[t.changes[0]]
+		r.isQueued = false
+		if r.hasChanged() {
+			appendRoute(t.changes[0], r)
+		}
+	}
+	end := (len(buffer) + limit) / 2
 	for count := max(minRotationRoutes, len(t.routes)/rotationBeaconCount+1); int(t.cursor) < len(t.routes); t.cursor++ {
-		if count == 0 || len(w.buffer) >= end {
-			return w.buffer.Size(0)
+		if count == 0 || len(buffer) >= end {
+			return buffer.Size(0)
 		}
 		if r := &t.routes[t.cursor]; r.isKnown {
 			t.recomputeRoute(t.cursor)
-			w.announceRoute(t.cursor, r)
+			appendRoute(t.cursor, r)
 			count--
 		}
 	}
 	t.cursor = 0
-	return w.buffer.Size(0)
-}
-
-// announceChanges writes the queued changes until w has limit bytes.
-func (t *routeTable) announceChanges(w *routeWriter, limit int) {
-	for ; len(t.changes) > 0 && len(w.buffer) < limit; t.changes = t.changes[1:] {
-		r := &t.routes[t.changes[0]]
-		r.isQueued = false
-		if t.hasChanged(r) {
-			w.announceRoute(t.changes[0], r)
-		}
-	}
-}
-
-// routeWriter encodes a list of routes. A route is a field, its ID unless that follows the previous one, and its sequence
-// number. The field is twice the distance plus 2, plus 1 if the ID is present. A zero field ends the list.
-type routeWriter struct {
-	buffer   wire.Buffer
-	previous mesh.NodeID
-}
-
-func (w *routeWriter) appendRoute(id mesh.NodeID, r *route) {
-	if field := 2*int(r.distance) + 2; id == w.previous+1 {
-		w.buffer = w.buffer.Size(field)
-	} else {
-		w.buffer = w.buffer.Size(field + 1).Node(id)
-	}
-	w.buffer, w.previous = w.buffer.Byte(r.sequence), id
-}
-
-// announceRoute is appendRoute for a list that all neighbors get.
-func (w *routeWriter) announceRoute(id mesh.NodeID, r *route) {
-	w.appendRoute(id, r)
-	r.advertised = r.distance
+	return buffer.Size(0)
 }
 
 // readRoutes accepts the routes of n, and fails reader at an impossible one.

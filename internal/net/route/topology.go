@@ -31,7 +31,7 @@ const (
 	// A link costs two hops at twoHopMarginDB above that level. In a sparse swarm the level for two hops is lower: sparseMarginDB
 	// above the signal of the drone at the index sparseRank of the ranking.
 	twoHopMarginDB, sparseMarginDB, sparseRank = 0.5, 4, 2
-	// From kneeDB below the level for two hops, the cost grows only by hopsPerWeakDB, so that it stays near sharedSlack.
+	// From kneeDB below the level for two hops, the cost grows only by hopsPerWeakDB, so that a path still avoids a drone that it has passed.
 	kneeDB, hopsPerWeakDB = 5.5, 2
 	// Up to maxShadowingDB of the difference between a signal and that of free space is assumed to pass, and positionWeight of it is disregarded.
 	maxShadowingDB, positionWeight = 4, 0.8
@@ -123,11 +123,11 @@ func (t *topology) getHeard(id mesh.NodeID) *heardDrone {
 	return nil
 }
 
-// filterBeacon implements link.MeshFilter.
-func (t *topology) filterBeacon(id mesh.NodeID, address radio.Address, signalDBm float64) bool {
+// recordBeacon reports whether the beacon may start or sustain a link.
+func (t *topology) recordBeacon(id mesh.NodeID, address radio.Address, signalDBm float64) bool {
 	h, now := t.getHeard(id), t.neighbors.environment.Clock.Now()
-	if !t.neighbors.isShared {
-		t.neighbors.isShared, t.startTime = true, now
+	if len(t.ranking) == 0 {
+		t.startTime = now
 	}
 	if h == nil {
 		h, t.heard = &heardDrone{id: id, retryTime: now, neededTime: mesh.Never, rangeTime: now - 2*rangeLifetime, expectedDBm: signalDBm}, growSlice(t.heard, int(id)+1)
@@ -175,20 +175,17 @@ func (t *topology) estimateLink(h *heardDrone, now time.Duration) {
 	h.expectedDBm += positionWeight * min(max(freeSpaceDBm-h.signalDBm, -maxShadowingDB), maxShadowingDB)
 }
 
-// updateLinkDistance moves the distance of the link to n toward what its signal gives, unless the difference is noise. Each step
-// is within sharedSlack, so that no route becomes infeasible.
+// updateLinkDistance sets the distance of the link to n to what its signal gives, unless the difference is too small for a flood.
 func (t *topology) updateLinkDistance(n *neighbor, now time.Duration) {
 	h := t.getHeard(n.id)
 	if h == nil {
-		n.linkDistance = min(toDistance(t.neighbors.getLinkCost(n, now)), maxLinkDistance)
+		n.linkDistance = hopDistance * int(min(math.Round(t.neighbors.getLinkCost(n, now)), maxLinkDistance/hopDistance))
 		return
 	}
-	const noiseDivisor, maxStep = 6, sharedSlack / 2
+	const noiseDivisor = 4
 	distance := t.getDistance(h)
-	if change := distance - n.linkDistance; !n.hasSignalDistance {
+	if change := distance - n.linkDistance; !n.hasSignalDistance || max(change, -change) > max(n.linkDistance/noiseDivisor, hopDistance/2) {
 		n.linkDistance, n.hasSignalDistance = distance, true
-	} else if max(change, -change) > n.linkDistance/noiseDivisor {
-		n.linkDistance += min(change, maxStep)
 	}
 }
 
@@ -226,7 +223,7 @@ func (t *topology) hasDetour(id mesh.NodeID, limit int) bool {
 
 // reviewLinks updates which drones are nearby and wanted. hasAllRoutes tells whether the route table has stopped growing.
 func (t *topology) reviewLinks(now time.Duration, hasAllRoutes bool) {
-	if now-t.startTime < listeningTime {
+	if len(t.ranking) == 0 || now-t.startTime < listeningTime {
 		return
 	}
 	for _, h := range t.ranking {
@@ -249,7 +246,7 @@ func (t *topology) reviewLinks(now time.Duration, hasAllRoutes bool) {
 		if h.isWanted {
 			n := t.neighbors.getNeighbor(h.id)
 			wantedCount++
-			isWaiting = isWaiting || (n == nil || !n.hasTable) && now-h.wantedTime < settlingTime
+			isWaiting = isWaiting || (n == nil || n.metrics == nil || now < n.syncEndTime) && now-h.wantedTime < settlingTime
 		}
 	}
 	// A new link's routes may replace the next candidate, so links are added one at a time.

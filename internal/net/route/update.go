@@ -1,176 +1,286 @@
 package route
 
 import (
+	"slices"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/wire"
 )
 
-// On a shared channel a broadcast byte takes 30 times the airtime of a unicast byte. Routes therefore travel in updates:
-// reliable datagrams on the selected links, which share the frames of other traffic. An update is kindUpdate, flags and,
-// unless it ends the selection, the same tables as a beacon has on other links.
+// On a shared channel a broadcast byte takes 30 times the airtime of a unicast byte. Link lists therefore travel in updates:
+// reliable datagrams on the selected links, which share the frames of other traffic. An update is kindUpdate, flags, and
+// the lists that the neighbor is not known to have.
 const (
 	flagWanted       = 1 << iota // the sender wants the link
-	flagWholeTable               // the update has all routes
-	flagTableRequest             // the sender lacks the receiver's whole table
+	flagListsRequest             // the sender had no route to the receiver, and needs all its lists
 )
 
 const (
-	// refreshInterval is the period of a drone's updates without a change. They advance its sequence number, and test idle links.
+	// refreshInterval is the longest time between two updates on a link, which test it if it is idle.
 	refreshInterval = 2 * time.Second
-	// changeInterval is the least time between two updates on one link. A wave of changes through the whole swarm must fit on the channel.
-	changeInterval = 300 * time.Millisecond
+	// changeInterval is the least time between them. A wave of urgent lists through the whole swarm must fit on the channel.
+	changeInterval = 250 * time.Millisecond
 	// maxUpdateDelay is how long an update may be unacknowledged before the next one waits for it.
 	maxUpdateDelay = 700 * time.Millisecond
-	// A refresh has refreshRouteCount routes in rotation, whatever the size of the swarm, and those within nearDistance,
-	// on which the selection of links depends.
-	refreshRouteCount, nearDistance = 160, 6 * hopDistance
+	// requestLifetime is how long flagWanted counts, in case the update that withdraws it is lost.
+	requestLifetime = 10 * time.Second
+	// A drone replaces its list at most once in minListInterval, or less often if the swarm would otherwise exceed maxListsPerSecond.
+	// The traffic of a link thus does not grow with the swarm.
+	minListInterval, maxListsPerSecond = 2 * time.Second, 75
+	// listRenewalCount is the number of those intervals after which an unchanged list is flooded again, which repairs any loss.
+	listRenewalCount = 30
+	// recentListAge is the age of the lists that a newly selected or resumed link repeats. It exceeds the time for which a
+	// partition can go unnoticed.
+	recentListAge = holdTime + 2*refreshInterval
+	// maxUpdateBytes leaves room for other datagrams in the queue of mesh.ClassControl.
+	maxUpdateBytes = 8 << 10
 )
 
 // linkSelection is the state of the exchange of updates with one neighboring drone.
 type linkSelection struct {
 	isSelected        bool
-	isRequested       bool // by the neighbor
-	hasTable          bool // its whole table has arrived since the link was last selected or resumed
-	hasSignalDistance bool // linkDistance follows from the signal
+	hasSignalDistance bool          // linkDistance follows from the signal
+	requestEndTime    time.Duration // until which the neighbor wants the link
 
-	// The content of the next update to it, which is sent no earlier than updateTime.
-	isUpdateDue, isTableDue bool
-	isRouteDue              []bool // by drone ID
-	updateTime              time.Duration
+	// The content of the next update to it.
+	needsLists  bool
+	isListDue   []bool // by drone ID
+	hasDueList  bool
+	isUrgentDue bool
+	updateTime  time.Duration // of the latest update
+	// syncEndTime is until when a break of the link may have lost a request for all lists, or its answer.
+	syncEndTime time.Duration
 }
 
-// selectLinks applies the wishes of both ends to each link.
-func (d *droneRole) selectLinks(now time.Duration) {
-	for _, n := range d.neighbors.linkedDrones {
-		d.selectLink(n, now)
-	}
+func (s *linkSelection) queueList(origin mesh.NodeID, isUrgent bool) {
+	s.isListDue = growSlice(s.isListDue, int(origin)+1)
+	s.isListDue[origin], s.hasDueList, s.isUrgentDue = true, true, s.isUrgentDue || isUrgent
 }
 
-func (d *droneRole) selectLink(n *neighbor, now time.Duration) {
-	switch isSelected := n.isRequested || d.topology.isWanted(n); {
-	case isSelected && !n.isSelected:
-		n.linkSelection = linkSelection{isRequested: n.isRequested, isUpdateDue: true, isTableDue: true, updateTime: now}
-		d.neighbors.setSelected(n, true)
-		d.topology.updateLinkDistance(n, now)
-		d.environment.Counters["route_links_selected"]++
-	case !isSelected && n.isSelected:
-		d.neighbors.setSelected(n, false)
+// updater selects a drone's links on a shared channel, and floods the link lists over them.
+type updater struct {
+	linkGraph
+	neighbors *neighborTable
+	topology  *topology
+	// handleNewContact is called for a neighbor that was unreachable before its link was selected.
+	handleNewContact func(mesh.NodeID)
+
+	isOwnListUrgent bool
+	listTime        time.Duration // before which the own list is replaced only if that is urgent
+	buffer          wire.Buffer
+	scratch         []listedLink
+}
+
+func (u *updater) countEvent(name string) { u.neighbors.environment.Counters[name]++ }
+
+// start replaces the distance vector. The neighbors do so too when they get an update, so a mesh never has both.
+func (u *updater) start(now time.Duration) {
+	u.neighbors.isShared, u.listTime, u.computedTime, u.computeTime = true, now, now, now
+	u.getList(u.routes.self)
+	clear(u.routes.routes)
+	u.routes.changes = nil
+	for _, n := range u.neighbors.linkedDrones {
+		u.neighbors.setSelected(n, false)
 		n.metrics = nil
-		d.routes.recomputeRoutesVia(n)
-		d.sendRelease(n)
+		u.selectIfWanted(n, now)
 	}
 }
 
-// sendRelease sends the update that ends the selection of the link to n.
-func (d *droneRole) sendRelease(n *neighbor) {
-	d.neighbors.layer.Send(n.link, mesh.ClassControl, []byte{kindUpdate, 0}, nil)
-}
-
-// sendUpdates sends the updates that are due. An update waits for a delayed one, and has the routes
-// as they are when it is sent, so a slow channel gets fewer updates instead of a queue of outdated ones.
-func (d *droneRole) sendUpdates(now time.Duration) {
-	if now >= d.refreshTime {
-		// The jitter desynchronizes the drones.
-		d.refreshTime = now + time.Duration(float64(refreshInterval)*(0.75+d.environment.Random.Float64()/2))
-		for _, n := range d.neighbors.drones {
-			d.topology.updateLinkDistance(n, now)
-			n.isUpdateDue = true
-		}
-		d.routes.queueRefresh()
+// review runs once in each reviewInterval, after the topology's.
+func (u *updater) review(now time.Duration) {
+	if u.routes.expireHolds(now) {
+		u.isOwnListUrgent = true
+		u.invalidateRoutes(true)
 	}
-	d.routes.queueChanges()
-	for _, n := range d.neighbors.drones {
-		if n.isUpdateDue && now >= n.updateTime && n.link.GetBacklog(mesh.ClassControl) == 0 && !n.link.HasUnacknowledged(mesh.ClassControl, now-maxUpdateDelay) {
-			d.sendUpdate(n, now)
-		}
+	for _, n := range u.neighbors.linkedDrones {
+		u.selectIfWanted(n, now)
 	}
 }
 
-func (d *droneRole) sendUpdate(n *neighbor, now time.Duration) {
-	var flags byte
-	if d.topology.isWanted(n) {
-		flags |= flagWanted
+func (u *updater) isWantedByEitherEnd(n *neighbor, now time.Duration) bool {
+	return now < n.requestEndTime || u.topology.isWanted(n)
+}
+
+func (u *updater) selectIfWanted(n *neighbor, now time.Duration) {
+	if !n.isSelected && u.isWantedByEitherEnd(n, now) {
+		u.selectLink(n, now)
+		u.countEvent("route_links_selected")
 	}
-	if n.isTableDue {
-		flags |= flagWholeTable
+}
+
+func (u *updater) selectLink(n *neighbor, now time.Duration) {
+	n.needsLists, n.isUrgentDue, n.updateTime = !u.routes.isReachable(n.id), true, now-changeInterval
+	u.neighbors.setSelected(n, true)
+	if !n.hasSignalDistance {
+		u.topology.updateLinkDistance(n, now)
 	}
-	if !n.hasTable {
-		flags |= flagTableRequest
-	}
-	w := routeWriter{buffer: d.updateBuffer[:0].Byte(kindUpdate).Byte(flags).Byte(d.routes.sequence)}
-	for id := range d.routes.routes {
-		if r := &d.routes.routes[id]; r.isKnown && (n.isTableDue || id < len(n.isRouteDue) && n.isRouteDue[id]) {
-			w.appendRoute(mesh.NodeID(id), r)
+	for origin := range u.lists {
+		if l := &u.lists[origin]; l.sequence != 0 && now-l.receiveTime < recentListAge {
+			n.queueList(mesh.NodeID(origin), false)
 		}
 	}
-	d.updateBuffer, n.updateTime = w.buffer.Size(0), now+changeInterval
-	if d.neighbors.layer.Send(n.link, mesh.ClassControl, d.updateBuffer, nil) {
-		n.isUpdateDue, n.isTableDue = false, false
-		clear(n.isRouteDue)
-		d.environment.Counters["route_updates"]++
+	u.invalidateRoutes(true)
+	if n.needsLists {
+		u.isOwnListUrgent, n.syncEndTime = true, now+recentListAge
+		u.handleNewContact(n.id)
 	}
 }
 
-func (d *droneRole) handleUpdate(n *neighbor, data []byte) {
-	reader, now := wire.NewReader(data), d.environment.Clock.Now()
-	flags := reader.Byte()
-	if reader.Err() != nil || !n.id.IsDrone() {
-		d.environment.Counters["route_malformed"]++
+// handleLinkUp lets n take over from the neighbor that was held for it, if there is one.
+func (u *updater) handleLinkUp(n *neighbor, now time.Duration) {
+	held := u.routes.takeHeld(n.id)
+	if held == nil {
+		u.selectIfWanted(n, now)
 		return
 	}
-	wasSelected := n.isSelected
-	n.isRequested = flags&flagWanted != 0
-	d.selectLink(n, now)
-	switch {
-	case !reader.More():
-	case n.isSelected:
-		n.hasTable = n.hasTable || flags&flagWholeTable != 0
-		// A request that comes with the neighbor's own first table has probably crossed this drone's.
-		if flags&flagTableRequest != 0 {
-			n.isUpdateDue, n.isTableDue = n.isUpdateDue || flags&flagWholeTable == 0, true
+	n.metrics, n.linkDistance, n.hasSignalDistance, n.requestEndTime = held.metrics, held.linkDistance, held.hasSignalDistance, held.requestEndTime
+	u.selectLink(n, now)
+	if now < held.syncEndTime {
+		n.needsLists = true
+		u.queueAllLists(n, now)
+	}
+}
+
+// queueAllLists queues the lists of the reachable drones, and the one of n, which may be from its previous incarnation.
+func (u *updater) queueAllLists(n *neighbor, now time.Duration) {
+	n.syncEndTime = now + recentListAge
+	for origin := range u.lists {
+		if id := mesh.NodeID(origin); u.lists[id].sequence != 0 && (u.routes.isReachable(id) || id == n.id) {
+			n.queueList(id, true)
 		}
-		d.readTables(reader, n, now)
-	case !wasSelected: // the update that ended the selection was lost
-		d.sendRelease(n)
+	}
+}
+
+// renewOwnList ends the selection of the links that neither end wants, and floods the remaining ones if they have changed.
+// No other step ends a selection, so a link is listed exactly as long as it is tested.
+func (u *updater) renewOwnList(now time.Duration) {
+	interval := max(minListInterval, time.Duration(u.routes.reachableCount)*time.Second/maxListsPerSecond)
+	u.listTime = now + interval
+	for _, n := range u.neighbors.linkedDrones {
+		if n.isSelected && !u.isWantedByEitherEnd(n, now) {
+			u.sendUpdate(n, now)
+			u.neighbors.setSelected(n, false)
+			n.metrics, n.hasSignalDistance = nil, false
+		} else if n.isSelected {
+			u.topology.updateLinkDistance(n, now)
+		}
+	}
+	own := u.getList(u.routes.self)
+	renewed := linkList{sequence: own.sequence + 1, isUrgent: u.isOwnListUrgent, links: u.scratch[:0]}
+	for n := range u.routes.listAdvertisers {
+		renewed.links = append(renewed.links, listedLink{uint16(n.id), uint16(min(n.linkDistance, maxListedDistance))})
+	}
+	slices.SortFunc(renewed.links, func(a, b listedLink) int { return int(a.distance)<<16 + int(a.id) - int(b.distance)<<16 - int(b.id) })
+	renewed.links, u.scratch, u.isOwnListUrgent = renewed.links[:min(len(renewed.links), maxListedLinks)], renewed.links, false
+	if renewed.isUrgent || !slices.Equal(renewed.links, own.links) || now-own.receiveTime >= listRenewalCount*interval {
+		renewed.encode(u.routes.self)
+		u.floodList(u.routes.self, renewed, nil, now)
+		u.countEvent("route_link_lists")
+	}
+}
+
+// floodList stores l, and queues it for the neighbors other than from.
+func (u *updater) floodList(origin mesh.NodeID, l linkList, from *neighbor, now time.Duration) {
+	isUrgent := l.isUrgent || !u.routes.isReachable(origin)
+	u.setList(origin, l, now)
+	for _, n := range u.neighbors.drones {
+		if n != from {
+			n.queueList(origin, isUrgent)
+		}
+	}
+}
+
+// runTimers sends the updates that are due. An update waits for a delayed one, and has the lists as they are
+// when it is sent, so a slow channel gets fewer updates instead of a queue of outdated ones.
+func (u *updater) runTimers(now time.Duration) {
+	if u.isOwnListUrgent || now >= u.listTime {
+		u.renewOwnList(now)
+	}
+	if now >= u.computeTime {
+		u.computeRoutes(now)
+	}
+	for _, n := range u.neighbors.drones {
+		age := now - n.updateTime
+		if age < changeInterval {
+			continue
+		}
+		hasFrame := n.link.GetBacklog(mesh.ClassMessage) > 0
+		if (n.isUrgentDue || n.hasDueList && hasFrame || age >= refreshInterval) &&
+			n.link.GetBacklog(mesh.ClassControl) == 0 && !n.link.HasUnacknowledged(mesh.ClassControl, now-maxUpdateDelay) {
+			u.sendUpdate(n, now)
+		}
+	}
+}
+
+func (u *updater) sendUpdate(n *neighbor, now time.Duration) {
+	var flags byte
+	if u.topology.isWanted(n) {
+		flags |= flagWanted
+	}
+	if n.needsLists {
+		flags |= flagListsRequest
+	}
+	u.buffer, n.updateTime = u.buffer[:0].Byte(kindUpdate).Byte(flags), now
+	end := 0
+	for ; end < len(n.isListDue) && len(u.buffer) < maxUpdateBytes; end++ {
+		if n.isListDue[end] {
+			u.buffer = append(u.buffer, u.lists[end].encoded...)
+		}
+	}
+	if u.neighbors.layer.Send(n.link, mesh.ClassControl, nil, u.buffer) {
+		clear(n.isListDue[:end])
+		n.needsLists, n.hasDueList = false, end < len(n.isListDue)
+		n.isUrgentDue = n.hasDueList
+		u.countEvent("route_updates")
+	}
+}
+
+func (u *updater) handleUpdate(n *neighbor, data []byte, now time.Duration) {
+	reader := wire.NewReader(data)
+	flags := reader.Byte()
+	if reader.Err() != nil || !n.id.IsDrone() {
+		u.countEvent("route_malformed")
+		return
+	}
+	if !u.neighbors.isShared {
+		u.start(now)
+	}
+	if n.requestEndTime = now; flags&(flagWanted|flagListsRequest) != 0 {
+		n.requestEndTime += requestLifetime
+	}
+	u.selectIfWanted(n, now)
+	if flags&flagListsRequest != 0 {
+		u.queueAllLists(n, now)
+	}
+	for reader.More() {
+		origin, received := readLinkList(reader, u.scratch)
+		if u.scratch = received.links; reader.Err() == nil {
+			u.acceptList(origin, received, n, now)
+		}
 	}
 	if reader.Err() != nil {
-		d.environment.Counters["route_malformed"]++
+		u.countEvent("route_malformed")
 	}
 }
 
-// queueRoute makes the route to the drone id part of the next update to each neighbor.
-func (t *routeTable) queueRoute(id mesh.NodeID) {
-	t.routes[id].advertised = t.routes[id].distance
-	for _, n := range t.neighbors.drones {
-		n.isRouteDue = growSlice(n.isRouteDue, len(t.routes))
-		n.isUpdateDue, n.isRouteDue[id] = true, true
+func (u *updater) acceptList(origin mesh.NodeID, received linkList, from *neighbor, now time.Duration) {
+	known := u.getList(origin)
+	if received.sequence >= known.sequence {
+		received.encode(origin)
 	}
-}
-
-func (t *routeTable) queueChanges() {
-	for _, id := range t.changes {
-		r := &t.routes[id]
-		if r.isQueued = false; t.hasChanged(r) {
-			t.queueRoute(id)
-		}
+	order := received.compare(known)
+	switch {
+	case order > 0 && origin == u.routes.self: // the list of an earlier incarnation
+		known.sequence, u.isOwnListUrgent = received.sequence, true
+		return
+	case order > 0:
+		u.floodList(origin, received, from, now)
+	case order < 0:
+		from.queueList(origin, origin == from.id)
+		return
 	}
-	t.changes = t.changes[:0]
-}
-
-func (t *routeTable) queueRefresh() {
-	if t.cursor == 0 {
-		t.sequence++
-	}
-	start, end := int(t.cursor), int(t.cursor)+refreshRouteCount
-	for id := range t.routes {
-		if r := &t.routes[id]; r.isKnown && (id >= start && id < end || r.via != nil && r.distance <= nearDistance) {
-			t.recomputeRoute(mesh.NodeID(id))
-			t.queueRoute(mesh.NodeID(id))
-		}
-	}
-	if t.cursor = mesh.NodeID(end); end >= len(t.routes) {
-		t.cursor = 0
+	if int(origin) < len(from.isListDue) {
+		from.isListDue[origin] = false
 	}
 }

@@ -1,0 +1,183 @@
+package route
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/base/wire"
+)
+
+// On a shared channel the links are few and last long, and a round of updates takes hundreds of milliseconds, so a distance
+// vector would need over ten seconds to give up a dead drone. Each drone therefore floods a list of its selected links, and
+// computes the routes from all lists. A drone is reachable if a reachable drone lists it. See journal/mesh-link-state.md.
+
+// maxListedLinks bounds a list, and maxListedDistance each of its links.
+const maxListedLinks, maxListedDistance = 64, 100 * hopDistance
+
+type listedLink struct{ id, distance uint16 }
+
+// linkList is the latest known list of one drone. The zero value is unknown.
+type linkList struct {
+	sequence uint64
+	links    []listedLink
+	// isUrgent marks a list that may change which drones are reachable.
+	isUrgent    bool
+	encoded     []byte
+	receiveTime time.Duration
+}
+
+func (l *linkList) encode(origin mesh.NodeID) {
+	buffer := wire.Buffer(nil).Node(origin).Uint(l.sequence).Bool(l.isUrgent).Size(len(l.links))
+	for _, listed := range l.links {
+		buffer = buffer.Size(int(listed.id)).Size(int(listed.distance))
+	}
+	l.encoded = buffer
+}
+
+// readLinkList decodes a list into the storage of scratch, and fails reader at an impossible one.
+func readLinkList(reader *wire.Reader, scratch []listedLink) (origin mesh.NodeID, l linkList) {
+	origin, l.sequence, l.isUrgent, l.links = reader.Node(), reader.Uint(), reader.Bool(), scratch[:0]
+	for range reader.Count(maxListedLinks) {
+		listed := listedLink{uint16(reader.Count(int(mesh.MaxDroneID))), uint16(reader.Count(maxListedDistance))}
+		if listed.id == 0 || listed.distance < hopDistance {
+			reader.Fail()
+		}
+		l.links = append(l.links, listed)
+	}
+	if !origin.IsDrone() || l.sequence == 0 || l.sequence > math.MaxInt64 {
+		reader.Fail()
+	}
+	return origin, l
+}
+
+// compare orders two lists of one drone. Only a restart gives two different lists one number, and then the content decides.
+func (l *linkList) compare(other *linkList) int {
+	switch {
+	case l.sequence < other.sequence:
+		return -1
+	case l.sequence > other.sequence:
+		return 1
+	}
+	return bytes.Compare(l.encoded, other.encoded)
+}
+
+// linkGraph holds the lists of all drones, and fills a routeTable from them.
+type linkGraph struct {
+	routes *routeTable
+	lists  []linkList // by drone ID
+	// computeTime is when the routes are computed next.
+	computeTime, computedTime time.Duration
+	heap                      distanceHeap
+}
+
+func (g *linkGraph) getList(id mesh.NodeID) *linkList {
+	g.lists = growSlice(g.lists, int(id)+1)
+	return &g.lists[id]
+}
+
+// setList stores a copy of l.
+func (g *linkGraph) setList(origin mesh.NodeID, l linkList, now time.Duration) {
+	l.links = slices.Clone(l.links)
+	for _, listed := range l.links {
+		g.getList(mesh.NodeID(listed.id))
+	}
+	l.receiveTime = now
+	*g.getList(origin) = l
+	g.invalidateRoutes(l.isUrgent || !g.routes.isReachable(origin))
+}
+
+// invalidateRoutes schedules a computation. The intervals bound its processor time.
+func (g *linkGraph) invalidateRoutes(isUrgent bool) {
+	const urgentInterval, ordinaryInterval = 100 * time.Millisecond, 400 * time.Millisecond
+	interval := ordinaryInterval
+	if isUrgent {
+		interval = urgentInterval
+	}
+	g.computeTime = min(g.computeTime, g.computedTime+interval)
+}
+
+// computeRoutes sets each neighbor's metrics to its distances without this drone, so that none of them leads back, and
+// selects the routes from those.
+func (g *linkGraph) computeRoutes(now time.Duration) {
+	t := g.routes
+	g.computeTime, g.computedTime = now+refreshInterval, now // the mission's members may change too
+	for n := range t.listAdvertisers {
+		g.getList(n.id)
+	}
+	t.routes, t.reachableCount = growSlice(t.routes, len(g.lists)), 1
+	clear(t.routes)
+	for n := range t.listAdvertisers {
+		n.metrics = g.computeDistances(n.metrics, n.id, []mesh.NodeID{t.self})
+		for id, m := range n.metrics {
+			r, distance := &t.routes[id], uint16(min(int(m.distance)+n.linkDistance, maxDistance))
+			switch {
+			case !m.isValid:
+			case r.via == nil && !t.isMember(mesh.NodeID(id)):
+				n.metrics[id] = metric{}
+			case r.via == nil:
+				*r, t.reachableCount = route{via: n, distance: distance}, t.reachableCount+1
+			case distance < r.distance:
+				*r = route{via: n, distance: distance}
+			}
+		}
+	}
+}
+
+// computeDistances returns the distances from source on the paths that avoid excluded, by Dijkstra's algorithm. It reuses
+// the storage of metrics.
+func (g *linkGraph) computeDistances(metrics []metric, source mesh.NodeID, excluded []mesh.NodeID) []metric {
+	metrics = growSlice(metrics, len(g.lists))
+	clear(metrics)
+	for _, id := range excluded {
+		metrics[id].isValid = true // at the distance 0, which no path improves
+	}
+	metrics[source].isValid = true
+	for g.heap = append(g.heap[:0], listedLink{id: uint16(source)}); len(g.heap) > 0; {
+		nearest := g.heap.popNearest()
+		if nearest.distance > metrics[nearest.id].distance {
+			continue
+		}
+		for _, listed := range g.lists[nearest.id].links {
+			distance := uint16(min(int(nearest.distance)+int(listed.distance), maxDistance))
+			if m := &metrics[listed.id]; !m.isValid || distance < m.distance {
+				*m = metric{distance: distance, isValid: true}
+				g.heap.pushEntry(listedLink{listed.id, distance})
+			}
+		}
+	}
+	for _, id := range excluded {
+		metrics[id] = metric{}
+	}
+	return metrics
+}
+
+// distanceHeap is a binary min-heap by distance. container/heap would allocate for each entry.
+type distanceHeap []listedLink
+
+func (h *distanceHeap) pushEntry(entry listedLink) {
+	entries := append(*h, entry)
+	index := len(entries) - 1
+	for ; index > 0 && entries[(index-1)/2].distance > entry.distance; index = (index - 1) / 2 {
+		entries[index] = entries[(index-1)/2]
+	}
+	entries[index], *h = entry, entries
+}
+
+func (h *distanceHeap) popNearest() listedLink {
+	entries := *h
+	nearest, last, index := entries[0], entries[len(entries)-1], 0
+	for child := 1; child < len(entries)-1; child = 2*index + 1 {
+		if entries[child+1].distance < entries[child].distance {
+			child++
+		}
+		if entries[child].distance >= last.distance {
+			break
+		}
+		entries[index], index = entries[child], child
+	}
+	entries[index], *h = last, entries[:len(entries)-1]
+	return nearest
+}
