@@ -83,15 +83,14 @@ func (r *meshRadio) getSettings(surroundings route.MeshSurroundings) radio.Setti
 	return settings
 }
 
-// getMeshWindows returns contention windows in proportion to heardCount. Those of batches do not double after a loss, because a
-// blocked link's attempts would then stop the radio's other links for a second.
+// getMeshWindows returns contention windows in proportion to heardCount, so that the frames on the air at once do not grow with it.
 func getMeshWindows(heardCount int) [radio.CategoryCount]radio.ContentionWindow {
 	slots := uint16(1) << bits.Len(uint(min(max(slotsPerDrone*heardCount, minBatchSlots), maxBatchSlots)-1))
 	getWindow := func(minSlots, maxSlots uint16) radio.ContentionWindow {
 		return radio.ContentionWindow{Min: max(minSlots, 16) - 1, Max: max(maxSlots, 64) - 1}
 	}
 	return [...]radio.ContentionWindow{
-		radio.CategoryVoice: getWindow(slots/32, slots/8), radio.CategoryVideo: getWindow(slots/8, slots/2),
-		radio.CategoryBestEffort: getWindow(slots, slots), radio.CategoryBackground: getWindow(slots/2, 2*slots),
+		radio.CategoryVoice: getWindow(slots/32, slots/8), radio.CategoryVideo: getWindow(slots/8, slots),
+		radio.CategoryBestEffort: getWindow(slots, 4*slots), radio.CategoryBackground: getWindow(slots/2, 4*slots),
 	}
 }
