@@ -33,7 +33,7 @@ type simulateOptions struct {
 	seedCount                    uint64
 	workerCount                  int
 	printsLog, printsCounters    bool
-	isOverload                   bool
+	isOverload, hasWiFi          bool
 }
 
 func init() {
@@ -51,6 +51,7 @@ It exits with status 1 if a promise is broken.`,
 		Example: `  swarmnet simulate scenarios/crash.yaml --duration 30s
   swarmnet simulate --seeds 1000
   swarmnet simulate --seed 417 --log
+  swarmnet simulate --wifi --seeds 100
   swarmnet simulate --overload --seeds 20`,
 		Args: cobra.MaximumNArgs(1),
 	}
@@ -60,6 +61,8 @@ It exits with status 1 if a promise is broken.`,
 	flags.Uint64Var(&options.seedCount, "seeds", 0, "number of trials (default 100, or 1 with --seed)")
 	flags.IntVar(&options.workerCount, "workers", min(4, runtime.GOMAXPROCS(0)), "number of cores to use; it does not affect the outcome")
 	flags.BoolVar(&options.isOverload, "overload", false, "run overload trials instead of fault trials")
+	flags.BoolVar(&options.hasWiFi, "wifi", false, "run the fault trials on the Wi-Fi model")
+	command.MarkFlagsMutuallyExclusive("overload", "wifi")
 	flags.BoolVar(&options.printsLog, "log", false, "print every fault, client event and audit record of one fault trial, or the scenario of one overload trial")
 	flags.BoolVar(&options.printsCounters, "counters", false, "print the sum of the nodes' counters")
 	flags.StringVar(&options.profilePath, "cpu-profile", "", "file for a pprof CPU profile")
@@ -100,7 +103,7 @@ func (o *simulateOptions) runCommand(arguments []string) (err error) {
 func (o *simulateOptions) validate(hasScenario bool) error {
 	excluded, cause := []string{"out", "duration", "job-rate", "message-rate", "set"}, "needs a SCENARIO argument"
 	if hasScenario {
-		excluded, cause = []string{"seeds", "log", "overload"}, "applies to random trials, which take no SCENARIO argument"
+		excluded, cause = []string{"seeds", "log", "overload", "wifi"}, "applies to random trials, which take no SCENARIO argument"
 	}
 	for _, name := range excluded {
 		if o.command.Flags().Changed(name) {
@@ -151,6 +154,9 @@ func (o *simulateOptions) runTrials() error {
 	counters := mesh.Counters{}
 	runTrial, replayFlags := simulator.RunTrial, []string(nil)
 	debug.SetGCPercent(800) // The live heap of a fault trial is tiny.
+	if o.hasWiFi {
+		runTrial, replayFlags = simulator.RunWiFiTrial, []string{"--wifi"}
+	}
 	if o.isOverload {
 		debug.SetGCPercent(200)
 		replayFlags = []string{"--overload"}

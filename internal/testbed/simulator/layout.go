@@ -17,6 +17,8 @@ type Ladder struct {
 	HandheldCells []int
 	// ComputeFactor scales job durations: 0.05 makes 20 KB take as long as a standard job.
 	ComputeFactor float64
+	// WiFiProfile, unless empty, selects the Wi-Fi model, whose signals do fade.
+	WiFiProfile string
 }
 
 // ladderMarginM separates the drones from the edge of the area.
@@ -31,7 +33,11 @@ func (l Ladder) FormatScenario() string {
 	var text strings.Builder
 	corner := l.getPosition(float64(l.ColumnCount-1), 1)
 	fmt.Fprintf(&text, "area: {width_m: %g, height_m: %g}\ncommand_post: {at: [0, 0]}\n", corner.X+ladderMarginM, corner.Y+ladderMarginM)
-	text.WriteString("radio: {drone: {shadowing_sigma_db: 0, correlation_time_s: 13}, handheld: {shadowing_sigma_db: 0}}\ndrones:\n")
+	radioKeys := "drone: {shadowing_sigma_db: 0, correlation_time_s: 13}, handheld: {shadowing_sigma_db: 0}"
+	if l.WiFiProfile != "" {
+		radioKeys = fmt.Sprintf("wifi: {profile: %s}", l.WiFiProfile)
+	}
+	fmt.Fprintf(&text, "radio: {%s}\ndrones:\n", radioKeys)
 	for index := range 2 * l.ColumnCount {
 		at := l.getPosition(float64(index/2), float64(index%2))
 		fmt.Fprintf(&text, "  - {name: drone%d, count: 1, speed_mps: [0, 0], region: [%g, %g, %[2]g, %[3]g], compute_factor: %g}\n", index, at.X, at.Y, l.ComputeFactor)

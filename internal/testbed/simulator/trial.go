@@ -44,6 +44,8 @@ type trial struct {
 	counters mesh.Counters
 	network  networkFaults
 
+	faultKinds []faultKind // of the trial's radio model
+
 	dataLossDrone       mesh.NodeID
 	faultsEndAt         time.Duration
 	isDataLossDroneDown bool                 // dataLossDrone stays down until the episode ends
@@ -57,14 +59,16 @@ type trial struct {
 
 // RunTrial runs the random fault trial of seed. If log is not nil, it receives the scenario, every
 // fault, every history event and every audit record, one per line.
-func RunTrial(seed uint64, log io.Writer) (result TrialResult) {
-	t := &trial{random: rand.New(rand.NewPCG(seed, trialSeedStream)), log: log, counters: mesh.Counters{}}
+func RunTrial(seed uint64, log io.Writer) TrialResult { return runTrial(seed, log, false) }
+
+func runTrial(seed uint64, log io.Writer, hasWiFi bool) (result TrialResult) {
+	t := &trial{random: rand.New(rand.NewPCG(seed, trialSeedStream)), log: log, counters: mesh.Counters{}, faultKinds: faultKinds}
 	defer func() {
 		if value := recover(); value != nil {
 			result = TrialResult{Seed: seed, Violations: []string{fmt.Sprintf("panic: %v\n%s", value, debug.Stack())}}
 		}
 	}()
-	if err := t.createSwarm(seed); err != nil {
+	if err := t.createSwarm(seed, hasWiFi); err != nil {
 		return TrialResult{Seed: seed, Violations: []string{err.Error()}}
 	}
 	violations := t.runEpisodes()
@@ -86,7 +90,7 @@ func (t *trial) drawDuration(minimum, maximum time.Duration) time.Duration {
 	return minimum + time.Duration(t.random.Int64N(int64(maximum-minimum)+1))
 }
 
-func (t *trial) drawScenario(seed uint64) string {
+func (t *trial) drawScenario(seed uint64, hasWiFi bool) string {
 	random := t.random
 	t.ladder = Ladder{ColumnCount: drawChoice(random, 2, 2, 3, 3, 4), SpacingM: 600 + random.IntN(451), ComputeFactor: drawChoice(random, 0.01, 0.03, 0.3)}
 	if seed%regionTrialPeriod == 0 {
@@ -94,6 +98,9 @@ func (t *trial) drawScenario(seed uint64) string {
 	}
 	for range 2 + random.IntN(3) {
 		t.ladder.HandheldCells = append(t.ladder.HandheldCells, random.IntN(t.ladder.ColumnCount-1))
+	}
+	if hasWiFi {
+		t.ladder.WiFiProfile = t.drawWiFiProfile()
 	}
 	return t.ladder.FormatScenario() + fmt.Sprintf(`seed: %d
 duration_s: %g
@@ -117,8 +124,8 @@ tuning: {custody: {capacity_bytes: %d}, message: {inbox_retention_messages: %d, 
 		[]int{0, 0, 48 << 10}[seed%3]) // a small log makes entries transient
 }
 
-func (t *trial) createSwarm(seed uint64) error {
-	text := t.drawScenario(seed)
+func (t *trial) createSwarm(seed uint64, hasWiFi bool) error {
+	text := t.drawScenario(seed, hasWiFi)
 	parsed, err := scenario.Parse(text)
 	if err != nil {
 		return err
@@ -151,6 +158,9 @@ func (t *trial) runEpisodes() []string {
 	t.unreadUntil, t.readCursors = map[mesh.NodeID]time.Duration{}, map[mesh.NodeID]uint64{}
 	t.readInboxes()
 	t.trackReach()
+	if t.Scenario.HasWiFi() {
+		t.startFillerTraffic()
+	}
 	for episode := range episodeCount {
 		t.injectFaults()
 		t.logLine("faults end")

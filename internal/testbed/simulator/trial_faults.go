@@ -63,8 +63,8 @@ var faultKinds = []faultKind{
 // with all of them at once some mask the others.
 func (t *trial) injectFaults() {
 	share := drawChoice(t.random, 0.15, 0.4, 0.8)
-	enabled := slices.DeleteFunc(slices.Clone(faultKinds), func(faultKind) bool { return t.random.Float64() > share })
-	enabled = append(enabled, drawChoice(t.random, faultKinds...))
+	enabled := slices.DeleteFunc(slices.Clone(t.faultKinds), func(faultKind) bool { return t.random.Float64() > share })
+	enabled = append(enabled, drawChoice(t.random, t.faultKinds...))
 	t.dataLossDrone, t.isDataLossDroneDown = drawChoice(t.random, t.drones...).id, false
 	t.faultsEndAt = t.Now() + t.drawDuration(minFaultPeriod, maxFaultPeriod)
 	t.logLine("faults begin; %s may lose data", t.dataLossDrone)

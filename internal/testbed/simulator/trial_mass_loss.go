@@ -24,7 +24,7 @@ const (
 // massLossFaults are the kinds that may precede a mass loss. They lose no data, and restart no handheld.
 var massLossFaults = []string{
 	"power_loss", "fleet_power_loss", "drain", "pause", "slow_disk", "stalled_disk", "link_change", "isolate", "link_storm", "jam",
-	"partition", "one_way_links", "packet_disorder", "datagram_disorder",
+	"partition", "one_way_links", "packet_disorder", "datagram_disorder", "radar", "saturated_channel",
 }
 
 // massLoss is the phase of a trial that checks the promise of three copies. Messages wait for an absent recipient while other faults
@@ -87,7 +87,7 @@ func (m *massLoss) sendMessages() {
 func (m *massLoss) sendUnderFaults() {
 	m.sendMessages()
 	m.Run(m.drawDuration(time.Second, 3*time.Second))
-	enabled := slices.DeleteFunc(slices.Clone(faultKinds), func(kind faultKind) bool { return !slices.Contains(massLossFaults, kind.name) })
+	enabled := slices.DeleteFunc(slices.Clone(m.faultKinds), func(kind faultKind) bool { return !slices.Contains(massLossFaults, kind.name) })
 	m.isDataLossDroneDown, m.faultsEndAt = false, m.Now()+maxFaultPeriod
 	for end := m.Now() + m.drawDuration(0, maxFaultPeriod-time.Second); m.Now() < end; m.Run(m.drawDuration(0, 600*time.Millisecond)) {
 		kind := drawChoice(m.random, enabled...)

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -89,7 +90,7 @@ func (t *trial) setOffline(id mesh.NodeID, duration time.Duration) {
 
 func (t *trial) filterPacket(receiver mesh.NodeID, packet radio.Packet) bool {
 	faults, source, now := &t.network, mesh.NodeID(packet.Source), t.Now()
-	if now < max(faults.cutUntil[[2]mesh.NodeID{source, receiver}], faults.offlineUntil[source], faults.offlineUntil[receiver]) {
+	if bytes.Equal(packet.Data, fillerPacket) || now < max(faults.cutUntil[[2]mesh.NodeID{source, receiver}], faults.offlineUntil[source], faults.offlineUntil[receiver]) {
 		return false
 	}
 	return t.applyDisorder(faults.packetDisorder, func(delay time.Duration) { t.InjectPacket(receiver, packet, delay) })
