@@ -25,11 +25,12 @@ type supervision struct {
 	missedHolderQueries int
 	holderHeardAt       time.Duration
 	// forecasts holds each drone's latest time until the result. queriedAt is zero until they are asked.
-	forecasts       map[mesh.NodeID]time.Duration
-	queriedAt       time.Duration
-	isStallReported bool // by a drone of the latest upload
-	isArriving      bool // a forecast has come from a drone that was still receiving or syncing the input
-	crashCounts     map[mesh.NodeID]int
+	forecasts        map[mesh.NodeID]time.Duration
+	queriedAt        time.Duration
+	ingressSyncDelay time.Duration // as advertised at the start of the latest upload
+	isStallReported  bool          // by a drone of the latest upload
+	isArriving       bool          // a forecast has come from a drone that was still receiving or syncing the input
+	crashCounts      map[mesh.NodeID]int
 
 	grantedToken    token // the latest token that this requester issued in a grant
 	resultGrantedAt time.Duration

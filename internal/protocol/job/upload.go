@@ -23,6 +23,7 @@ func (r *Requester) startUpload(job *openJob, now time.Duration) {
 	// Behind a queue the bytes could not leave at once anyway, and another job may have taken its last slot.
 	link, _ := r.network.GetLink(job.ingress)
 	ingress := r.getLoad(job.ingress)
+	job.ingressSyncDelay = ingress.syncDelay
 	isLagging := ingress.getLagDelay(r.environment.GetSustainedLag()) > minHeldLag
 	job.upload = r.transfers.Send(job.ingress, job.blob, s.getStreamDueTime(now))
 	if r.transfers.IsShared(job.ingress) {
@@ -119,9 +120,15 @@ func (r *Requester) advanceUpload(job *openJob, now time.Duration) {
 		if second := job.secondUpload; second == nil || second.IsDelivered() || r.isDue(r.getStreamDeadline(job, second, job.Placement.Standby), now) {
 			job.phase, job.timerAt = phaseWaiting, now+r.getQueryTimeout(job)
 		}
-	case r.isDue(r.getStreamDeadline(job, job.upload, job.ingress), now):
+	case r.hasIngressStalled(job), r.isDue(r.getStreamDeadline(job, job.upload, job.ingress), now):
 		r.abandonAttempt(job, now)
 	}
+}
+
+// hasIngressStalled reports whether the disk of the ingress drone has stalled since the start of the upload. Its
+// report would follow only the end of the upload, whose rest takes the radio from the next attempt.
+func (r *Requester) hasIngressStalled(job *openJob) bool {
+	return job.State == Pending && r.getLoad(job.ingress).syncDelay > 2*(job.ingressSyncDelay+maxSyncOverrun)
 }
 
 // abandonAttempt places the job again because no drone answers for it.
