@@ -96,3 +96,9 @@ func (r *Router) DeleteRecord(handheld mesh.NodeID) {
 		r.directory.count--
 	}
 }
+
+// StartLinkState makes a drone behave as if it had found its mesh channel shared.
+func (r *Router) StartLinkState() { r.drone.updater.start(r.environment.Clock.Now()) }
+
+// UsesLinkState reports whether a drone has replaced its distance vector.
+func (r *Router) UsesLinkState() bool { return r.isShared }

@@ -47,7 +47,10 @@ func newConfiguredSwarm(t testing.TB, config simulator.Config, drones, handhelds
 		text.WriteString(line + "\n")
 	}
 	text.WriteString("extends: peak.yaml\narea: {width_m: 400000, height_m: 40000}\nmessages: {phases: []}\n")
-	text.WriteString("radio: {drone: {shadowing_sigma_db: 0}, handheld: {shadowing_sigma_db: 0}}\ndrones:\n")
+	if !strings.Contains(text.String(), "radio:") {
+		text.WriteString("radio: {drone: {shadowing_sigma_db: 0}, handheld: {shadowing_sigma_db: 0}}\n")
+	}
+	text.WriteString("drones:\n")
 	for index, p := range drones {
 		x, y := offsetMetres+1000*p.X, offsetMetres+1000*p.Y
 		fmt.Fprintf(&text, "- {name: d%d, count: 1, pattern: waypoint, speed_mps: [0, 0], region: [%g, %g, %g, %g]}\n", index, x, y, x, y)
