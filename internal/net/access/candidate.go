@@ -16,7 +16,7 @@ const (
 	// defaultSeparationM is the assumed distance between two neighboring drones of which one has no position.
 	defaultSeparationM = 1000
 	// maxUsefulSNRDB is that of the fastest rate, with a margin for fading. Below minUsableSNRDB no rate works.
-	maxUsefulSNRDB, minUsableSNRDB = 26, 0
+	maxUsefulSNRDB, minUsableSNRDB = 26, 2
 	// predictionHorizon is how far ahead drones are compared.
 	predictionHorizon = 5 * time.Second
 )
@@ -116,7 +116,8 @@ func (t *candidateTable) recordSignal(c *candidate, signalDBm float64, now time.
 	if own := t.getMotion(); own.Valid && c.Motion.Valid {
 		lossDB := predictSNR(c.channel, getSeparation(own, &c.Motion, now)) - snrDB
 		t.lossSampleCount++
-		t.commonLossDB += max(commonLossWeight, 1/float64(t.lossSampleCount)) * (lossDB - t.commonLossDB)
+		// At the limit of the range only the beacons with a favorable fade arrive, which would suggest a gain.
+		t.commonLossDB = max(t.commonLossDB+max(commonLossWeight, 1/float64(t.lossSampleCount))*(lossDB-t.commonLossDB), -1)
 		if !c.hasExcessLoss {
 			c.excessLossDB, c.hasExcessLoss = t.commonLossDB, true
 		}

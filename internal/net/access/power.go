@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/net/predict"
 	"github.com/vuhara/swarmnet/internal/net/radio"
 )
 
@@ -27,8 +28,26 @@ func getCoverageClass(distanceM float64) uint8 {
 
 // getMaxDistance returns the longest distance at which a link on channel plausibly has snrDB.
 func getMaxDistance(channel *radio.ChannelInfo, snrDB float64) float64 {
-	const maxFadingGainDB = 6
+	const maxFadingGainDB = 8 // or a sender that the law allows more power
 	return math.Pow(10, (getSNRAt1M(channel)-snrDB+maxFadingGainDB)/(10*pathLossExponent))
+}
+
+// getCoveredDistance returns the distance that the coverage class must cover between two nodes whose link has snrDB.
+func getCoveredDistance(a, b *predict.Motion, channel *radio.ChannelInfo, snrDB float64, now time.Duration) float64 {
+	const marginM = 150
+	if !a.Valid || !b.Valid {
+		return getMaxDistance(channel, snrDB)
+	}
+	return math.Hypot(getSeparation(a, b, now), flightHeightM) + marginM
+}
+
+func (s *Server) measureClients(now time.Duration) {
+	s.clientSNRDB, s.clientDistanceM = math.Inf(1), 0
+	s.neighborhood.ListClients(func(signalDBm float64, motion *predict.Motion) {
+		snrDB := signalDBm - getNoiseDBm(s.channel)
+		s.clientSNRDB = min(s.clientSNRDB, snrDB)
+		s.clientDistanceM = max(s.clientDistanceM, getCoveredDistance(s.neighborhood.GetMotion(), motion, s.channel, snrDB, now))
+	})
 }
 
 // ObserveCaller takes the signal level of a handheld's unauthenticated request for a link, and extends the reach if that needs it.
@@ -42,11 +61,11 @@ func (s *Server) ObserveCaller(signalDBm float64) {
 
 // updateReach does nothing while a change of channel is announced, because s.channel is then the future one.
 func (s *Server) updateReach(now time.Duration) {
-	snrDB := s.clientSNRDB // the path loss is the same in both directions
+	snrDB, distanceM := s.clientSNRDB, s.clientDistanceM // the path loss is the same in both directions
 	if now < s.callerEndTime {
-		snrDB = min(snrDB, s.callerSNRDB)
+		snrDB, distanceM = min(snrDB, s.callerSNRDB), max(distanceM, getMaxDistance(s.channel, s.callerSNRDB))
 	}
-	selected := reach{uint8(min(max(snrDB-targetSNRDB, 0), maxBackoffDB)), getCoverageClass(getMaxDistance(s.channel, snrDB))}
+	selected := reach{uint8(min(max(snrDB-targetSNRDB, 0), maxBackoffDB)), getCoverageClass(distanceM)}
 	if selected != s.reach && s.switchTime == mesh.Never {
 		s.reach = selected
 		s.configureRadio()
@@ -55,11 +74,7 @@ func (s *Server) updateReach(now time.Duration) {
 
 // selectReach keeps the full power. A quieter handheld loses more to other cells than it spares them.
 func (r *Roamer) selectReach(now time.Duration) reach {
-	const marginM = 100
-	if own := r.table.getMotion(); own.Valid && r.selected.Motion.Valid {
-		return reach{coverageClass: getCoverageClass(math.Hypot(getSeparation(own, &r.selected.Motion, now), flightHeightM) + marginM)}
-	}
-	return reach{coverageClass: getCoverageClass(getMaxDistance(r.channel, r.selected.snrDB))}
+	return reach{coverageClass: getCoverageClass(getCoveredDistance(r.table.getMotion(), &r.selected.Motion, r.channel, r.selected.snrDB, now))}
 }
 
 func (r *Roamer) setReach(selected reach) {

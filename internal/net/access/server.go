@@ -14,11 +14,13 @@ import (
 const (
 	// surveyInterval is the period of a drone's samples of its channel, each of which has busyWeight in the average.
 	surveyInterval, busyWeight = 500 * time.Millisecond, 0.25
+	// tableInterval is the least time between two access beacons that list the neighbors, unless a handheld has just joined.
+	tableInterval = 600 * time.Millisecond
 	// switchDelay is how long a drone announces a change of channel. It must leave within a second of a radar notice.
 	switchDelay = 700 * time.Millisecond
 	// A drone has links to only a few others, so it learns of the rest of the nearest maxCellCount by gossip. A mesh
 	// beacon repeats gossipCellCount of them, or all during startDuration and within changeGossipTime of a change of channel. A cell expires after cellLifetime.
-	maxCellCount, gossipCellCount                 = 30, 4
+	maxCellCount, gossipCellCount                 = 20, 4
 	startDuration, changeGossipTime, cellLifetime = 10 * time.Second, 2500 * time.Millisecond, 12 * time.Second
 )
 
@@ -27,8 +29,8 @@ type Neighborhood interface {
 	GetMotion() *predict.Motion
 	// CountClients returns the number of handhelds that have a link to this drone.
 	CountClients() int
-	// GetWeakestSignal returns the lowest mean signal level of those handhelds in dBm, or +Inf if there is none.
-	GetWeakestSignal() float64
+	// ListClients calls visit with the mean signal level and the motion of each of those handhelds.
+	ListClients(visit func(signalDBm float64, motion *predict.Motion))
 	// IsReachable reports whether this drone has a route to drone.
 	IsReachable(drone mesh.NodeID) bool
 }
@@ -47,8 +49,8 @@ type Server struct {
 	reach reach
 	// The uplinks of the weakest client, and of the weakest handheld that has asked for a link, which counts until callerEndTime.
 	clientSNRDB, callerSNRDB float64
+	clientDistanceM          float64 // of the farthest client
 	callerEndTime            time.Duration
-	planTime                 time.Duration // of the next review of the channel
 
 	survey         mesh.Channel
 	nextSurveyTime time.Duration
@@ -58,6 +60,7 @@ type Server struct {
 	advertised        []Cell // scratch
 	startTime         time.Duration
 	gossipIndex       int
+	tableTime         time.Duration // from when an access beacon lists the neighbors again
 	fullGossipEndTime time.Duration
 }
 
@@ -66,7 +69,7 @@ func NewServer(environment *mesh.Environment, accessRadio Radio, neighborhood Ne
 	s := &Server{environment: environment, radio: accessRadio, neighborhood: neighborhood, switchTime: mesh.Never, nextSurveyTime: environment.Clock.Now(), startTime: environment.Clock.Now()}
 	s.channel = &s.radio.Channels[selectFirstChannel(environment.Self.ID.Index(), droneCount, len(s.radio.Channels))]
 	s.fullGossipEndTime = s.startTime + startDuration
-	s.callerEndTime, s.planTime = s.startTime+fullPowerTime, s.startTime+planDelay
+	s.callerEndTime, s.tableTime = s.startTime+fullPowerTime, s.startTime
 	return s, s.radio.configureChannel(s.channel, reach{})
 }
 
@@ -78,8 +81,7 @@ func (s *Server) Tick() {
 	now := s.environment.Clock.Now()
 	if s.radio.Device.TakeRadarNotice() {
 		s.environment.Counters["access_radar_notices"]++
-		channel, _ := s.selectChannel(now)
-		s.announceSwitch(channel, now)
+		s.leaveRadarChannel(now)
 	}
 	if now >= s.switchTime {
 		s.switchTime, s.survey = mesh.Never, mesh.Channel{}
@@ -88,11 +90,8 @@ func (s *Server) Tick() {
 	if now >= s.nextSurveyTime {
 		s.nextSurveyTime = now + surveyInterval
 		s.sampleSurvey()
-		s.clientSNRDB = s.neighborhood.GetWeakestSignal() - getNoiseDBm(s.channel)
+		s.measureClients(now)
 		s.updateReach(now)
-	}
-	if now >= s.planTime && s.switchTime == mesh.Never {
-		s.reviewChannel(now)
 	}
 	s.environment.WakeBy(s.switchTime)
 }
@@ -150,9 +149,14 @@ func (s *Server) recordCell(cell *Cell) {
 func (s *Server) GetAdvertisement(isForHandhelds bool) Advertisement {
 	now := s.environment.Clock.Now()
 	s.advertised = s.advertised[:0]
-	for _, cell := range s.listNeighbors(now) {
-		if len(s.advertised) < maxNeighborCount && s.neighborhood.IsReachable(cell.Drone) {
-			s.advertised = append(s.advertised, cell)
+	if !isForHandhelds || now >= s.tableTime || now < s.callerEndTime {
+		for _, cell := range s.listNeighbors(now) {
+			if len(s.advertised) < maxNeighborCount && s.neighborhood.IsReachable(cell.Drone) {
+				s.advertised = append(s.advertised, cell)
+			}
+		}
+		if isForHandhelds {
+			s.tableTime = now + tableInterval
 		}
 	}
 	status := Status{

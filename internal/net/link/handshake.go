@@ -248,7 +248,7 @@ func (h *handshaker) sendInitiation(n *Neighbor) time.Duration {
 func (h *handshaker) sendHandshakePacket(n *Neighbor, address radio.Address, packet []byte) {
 	if n.control.getDelay(h.now) < controlRetransmitDelay {
 		n.chargeControl(getAirBytes(packet))
-		h.radio.Send(address, packet, radio.Marking{Kind: radio.KindHandshake, ControlBytes: len(packet)})
+		h.radio.Send(address, packet, radio.Marking{Category: h.getDiscoveryCategory(n.radio.kind), Kind: radio.KindHandshake, ControlBytes: len(packet)})
 	}
 }
 

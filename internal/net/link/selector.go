@@ -85,3 +85,12 @@ func (r *radioInterface) sendUnicastBeacon(intervalIndex int) {
 		n.queueLatestBeacon()
 	}
 }
+
+// getDiscoveryCategory returns the category of beacons and handshakes. Where handhelds leave a drone whose beacons
+// stop, those must not wait behind the retries of batches.
+func (l *localNode) getDiscoveryCategory(kind Interface) radio.Category {
+	if kind == InterfaceAccess && (l.selector != nil || l.callerObserver != nil) {
+		return radio.CategoryVideo
+	}
+	return radio.CategoryBestEffort
+}

@@ -1,7 +1,6 @@
 package route
 
 import (
-	"math"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
@@ -138,13 +137,11 @@ func (a *accessControl) GetMotion() *predict.Motion {
 // CountClients implements access.Neighborhood.
 func (a *accessControl) CountClients() int { return len(a.neighbors.getHandhelds()) }
 
-// GetWeakestSignal implements access.Neighborhood.
-func (a *accessControl) GetWeakestSignal() float64 {
-	weakestDBm := math.Inf(1)
+// ListClients implements access.Neighborhood.
+func (a *accessControl) ListClients(visit func(signalDBm float64, motion *predict.Motion)) {
 	for _, up := range a.neighbors.getHandhelds() {
-		weakestDBm = min(weakestDBm, up.GetMeanSignal())
+		visit(up.GetMeanSignal(), &up.Context.(*neighbor).motion)
 	}
-	return weakestDBm
 }
 
 // IsReachable implements access.Neighborhood.
