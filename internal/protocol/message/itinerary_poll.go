@@ -122,7 +122,8 @@ func (c *itineraryPoll) startIfDue() time.Duration {
 		c.Counters["message_itinerary_polls"]++
 		c.nextAt, c.answers = now+interval, map[mesh.NodeID]itinerary{}
 		c.network.FloodDrones(mesh.ProtocolMessage, mesh.ClassMessage, c.beginDatagram(kindItineraryQuery))
-		c.timers.ScheduleAfter(&c.resultTimer, interval/4+2*c.getTimeout())
+		// The result precedes the next poll, which would restart its timer. Later answers count for that poll.
+		c.timers.ScheduleAfter(&c.resultTimer, min(interval/4+2*c.getTimeout(), interval*15/16))
 	}
 	return c.nextAt - now
 }
