@@ -24,7 +24,8 @@ type wait struct {
 type holdPolicy struct{ hold, bulkHold, deferral, ackDelay, urgentAckDelay, bulkAckDelay wait }
 
 // holdPolicies is indexed by Interface. A late acknowledgement delays the detection of a blocked mesh link. A handheld
-// has no other route, and so little traffic that only a long wait lets its acknowledgements share a frame.
+// has no other route, and so little traffic that only a long wait lets its acknowledgements share a frame. It senses
+// none of the other handhelds, so a small busy share already shows a loaded cell.
 var holdPolicies = [interfaceCount]holdPolicy{
 	InterfaceMesh: {
 		hold: wait{0.1, 0.4, 400 * time.Millisecond}, bulkHold: wait{0.15, 0.65, 20 * time.Millisecond},
@@ -33,7 +34,7 @@ var holdPolicies = [interfaceCount]holdPolicy{
 	},
 	InterfaceAccess: {
 		hold: wait{0.05, 0.35, 60 * time.Millisecond}, bulkHold: wait{0.05, 0.35, 20 * time.Millisecond},
-		deferral: wait{0.02, 0.1, 500 * time.Millisecond}, ackDelay: wait{0.02, 0.1, 800 * time.Millisecond},
+		deferral: wait{0.002, 0.02, 500 * time.Millisecond}, ackDelay: wait{0.002, 0.02, time.Second},
 		urgentAckDelay: wait{0.05, 0.35, 100 * time.Millisecond}, bulkAckDelay: wait{0.05, 0.35, 100 * time.Millisecond},
 	},
 }
