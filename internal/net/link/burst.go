@@ -19,7 +19,7 @@ const (
 	maxVoiceBytes = maxSegmentBytes - 100
 	// A batch leaves before its hold has passed once its datagrams have together waited for holdsPerFrame holds, or
 	// once it has fullBatchBytes. That one also takes a faster lane, so the nodes with a backlog get the channel first.
-	holdsPerFrame, fullBatchBytes = 12, 12 << 10
+	holdsPerFrame, fullBatchBytes = 4, 12 << 10
 	// fullBurstBytes end the hold of bulk.
 	fullBurstBytes = 48 << 10
 	// The acknowledgement delays of a shared channel without load.
