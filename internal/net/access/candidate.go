@@ -39,6 +39,9 @@ const (
 	guessedSNRDB = 16
 	// Below weakSNRDB, the interference of other cells makes frames fail at any rate, so each decibel counts twice.
 	weakSNRDB = 14
+	// Long copies take most of the airtime between drones, so a drone loses isolationSlopeDB for each tenfold of the distance to
+	// its nearest drone, within these bounds. See journal/copy-slots.md.
+	isolationSlopeDB, minIsolationM, maxIsolationM = 15, 500, 1500
 	// islandPenaltyDB applies to a drone that departs, or that reaches no other, or less than half as many as another candidate. The present drone
 	// gets islandDelay to find its routes.
 	islandPenaltyDB, islandDelay = 30, 2 * time.Second
@@ -202,10 +205,25 @@ func (t *candidateTable) getScore(c, reference *candidate, isJoined bool, now ti
 		s.loadDB = unknownLoadDB
 	}
 	s.signalDB -= max(weakSNRDB-s.signalDB, 0)
+	s.signalDB -= t.getIsolationDB(c, now)
 	if c.IsDeparting || t.isOnIsland(c) && (now-t.connectedTime >= islandDelay || reference == nil || c.reachableCount != reference.reachableCount) {
 		s.signalDB -= islandPenaltyDB
 	}
 	return s
+}
+
+// getIsolationDB returns the cost of the second copies of c, which go to its nearest drone. It is zero if that distance is unknown.
+func (t *candidateTable) getIsolationDB(c *candidate, now time.Duration) float64 {
+	nearestM := math.Inf(1)
+	for _, other := range t.candidates {
+		if other != c && c.Motion.Valid && other.Motion.Valid {
+			nearestM = min(nearestM, getSeparation(&c.Motion, &other.Motion, now+predictionHorizon))
+		}
+	}
+	if math.IsInf(nearestM, 1) {
+		return 0
+	}
+	return isolationSlopeDB * math.Log10(min(max(nearestM, minIsolationM), maxIsolationM)/minIsolationM)
 }
 
 func (t *candidateTable) isOnIsland(c *candidate) bool {

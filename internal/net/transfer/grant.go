@@ -29,6 +29,8 @@ const (
 	backoffUnit = 20 * time.Millisecond
 	// A backoff passes in real time up to maxIdleBusyShare, and then slower by the power busyExponent of the idle share.
 	maxIdleBusyShare, busyExponent = 0.4, 3
+	// bulkRadioWeight discounts the busy share of a radio that carries only copies. It is an average, and so shows no idle moments.
+	bulkRadioWeight = 0.7
 
 	// The rate of granted uploads is averaged over uploadRateWindow, with priorUploadTime at priorUploadRate in bytes
 	// per second. An idle drone thus returns to that rate, and takes the upload that measures it again.
@@ -155,7 +157,7 @@ func (m *Manager) contend(source mesh.NodeID, now time.Duration) bool {
 func (m *Manager) senseCopyChannel() channelMeter {
 	links := m.network.GetDroneLinks()
 	if index := slices.IndexFunc(links, func(link mesh.Link) bool { return link.HasBulkRadio }); index >= 0 {
-		share := 1 - min(1, links[index].GrantedBytesPerSecond/links[index].BytesPerSecond)
+		share := bulkRadioWeight * (1 - min(1, links[index].GrantedBytesPerSecond/links[index].BytesPerSecond))
 		return channelMeter{busyShare: share, contention: share}
 	}
 	if len(links) > 0 {

@@ -11,11 +11,11 @@ import (
 // can bear. A drone on such a channel therefore begins a copy only in the time slot of its map square, which recurs every
 // slotGridSize squares. Carrier sense still applies, so a wrong clock or position costs only speed. See journal/copy-slots.md.
 const (
-	slotGridSize, slotSquareMetres = 4, 1500
-	// slotDuration is about the airtime of one copy. A copy begins in its first slotOpening.
-	slotDuration, slotOpening = 12 * time.Millisecond, 5 * time.Millisecond
+	slotGridSize, slotSquareMetres = 4, 1750
+	// slotDuration is about half the airtime of one copy, whose rest the next square senses. A copy begins in its first slotOpening.
+	slotDuration, slotOpening = 8 * time.Millisecond, 5 * time.Millisecond
 	// minSlottedBusyShare is the use of a channel from which the slots gain more than their delay costs.
-	minSlottedBusyShare = 0.3
+	minSlottedBusyShare = 0.15
 	// maxSlottedChunkCount exempts an input that would fill many slots.
 	maxSlottedChunkCount = 200
 )

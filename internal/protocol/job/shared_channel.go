@@ -14,9 +14,9 @@ import (
 const (
 	// copyAirtimeWeight turns the airtime of a second copy into the delay that it causes to the drones that sense it.
 	copyAirtimeWeight = 3
-	// copyDistanceCost is charged for a copy over one kilometer, and grows with the square of the distance. A weaker signal
-	// loses more frames to other senders, which the rate of an idle link does not show.
-	copyDistanceCost = 80 * time.Millisecond
+	// A copy over one kilometer costs idleDistanceCost, plus busyDistanceCost times the busy share of its channel. That grows with the
+	// square of the distance. A weaker signal loses more frames to other senders, which the rate of an idle link does not show.
+	idleDistanceCost, busyDistanceCost = 80 * time.Millisecond, 800 * time.Millisecond
 	// minPartnerSilence is the least silence after which a suspect partner is replaced.
 	minPartnerSilence = 120 * time.Millisecond
 	// maxSharedQueryTime bounds how long before RefusalTimeout the last forecast is requested. A slow link would otherwise
@@ -32,7 +32,8 @@ func (d *taskTable) getCopyCost(link *mesh.Link, sizeBytes int) time.Duration {
 	if d.config.Navigator != nil && link.HasPosition() {
 		if fix := d.config.Navigator.GetFix(); fix.Valid {
 			kilometers := fix.Position.Distance(link.Position) / 1000
-			cost += scaleDuration(copyDistanceCost, kilometers*kilometers)
+			busyShare := 1 - min(1, link.GrantedBytesPerSecond/max(link.BytesPerSecond, 1))
+			cost += scaleDuration(idleDistanceCost+scaleDuration(busyDistanceCost, busyShare), kilometers*kilometers)
 		}
 	}
 	return cost
