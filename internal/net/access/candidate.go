@@ -2,6 +2,7 @@ package access
 
 import (
 	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -64,11 +65,13 @@ type candidate struct {
 
 	failureCount int
 	retryTime    time.Duration
+	wasSilent    bool // at its latest failure, so that its next beacon ends the delay
 }
 
 // candidateTable ranks the drones that a handheld has heard, or that its drones have advertised.
 type candidateTable struct {
 	radio      *Radio
+	random     *rand.Rand
 	getMotion  func() *predict.Motion
 	candidates []*candidate
 	// commonLossDB is the excess loss toward all drones, such as that of a ruin or of their reduced power.
@@ -115,6 +118,9 @@ func (t *candidateTable) recordSignal(c *candidate, signalDBm float64, now time.
 	if !c.isHeard || now-c.heardTime > predictionHorizon {
 		weight, c.hasExcessLoss = 1, false
 	}
+	if c.wasSilent {
+		c.retryTime, c.wasSilent = now, false
+	}
 	c.snrDB, c.isHeard, c.heardTime = c.snrDB+weight*(snrDB-c.snrDB), true, now
 	if own := t.getMotion(); own.Valid && c.Motion.Valid {
 		lossDB := predictSNR(c.channel, getSeparation(own, &c.Motion, now)) - snrDB
@@ -131,6 +137,7 @@ func (t *candidateTable) recordSignal(c *candidate, signalDBm float64, now time.
 func (c *candidate) recordFailure(now time.Duration) {
 	c.retryTime = now + minRetryDelay<<min(c.failureCount, 4)
 	c.failureCount++
+	c.wasSilent = !c.isHeard || now-c.heardTime >= joinTimeout
 }
 
 // removeExpired keeps current, which may be nil.
@@ -230,13 +237,17 @@ func (t *candidateTable) isOnIsland(c *candidate) bool {
 	return c.reachableCount == 1 || c.reachableCount > 0 && slices.ContainsFunc(t.candidates, func(other *candidate) bool { return 2*c.reachableCount < other.reachableCount })
 }
 
-// selectBest returns the best candidate that isEligible admits, or nil.
-func (t *candidateTable) selectBest(reference *candidate, now time.Duration, isEligible func(*candidate) bool) (best *candidate, bestScore score) {
+// selectBest returns the best candidate that isEligible admits, or nil. Each score gets a random addition of up to jitterDB.
+func (t *candidateTable) selectBest(reference *candidate, jitterDB float64, now time.Duration, isEligible func(*candidate) bool) (best *candidate, bestScore score) {
 	for _, c := range t.candidates {
 		if now < c.retryTime || !isEligible(c) {
 			continue
 		}
-		if s := t.getScore(c, reference, false, now); best == nil || s.getTotal() > bestScore.getTotal() {
+		s := t.getScore(c, reference, false, now)
+		if jitterDB > 0 {
+			s.loadDB -= jitterDB * t.random.Float64()
+		}
+		if best == nil || s.getTotal() > bestScore.getTotal() {
 			best, bestScore = c, s
 		}
 	}

@@ -16,7 +16,8 @@ const (
 	dwellTime = 280 * time.Millisecond
 	// A handheld solicits a drone every solicitationInterval, and gives it up after joinTimeout.
 	solicitationInterval, joinTimeout = 60 * time.Millisecond, 400 * time.Millisecond
-	// A drone that has been silent for probeSilence has missed two beacons and is probed. After maxSilence it is given up.
+	// A drone that has been silent for probeSilence has missed two beacons and is probed. It is given up when
+	// the link breaks, or after maxSilence.
 	probeSilence, maxSilence = 560 * time.Millisecond, 850 * time.Millisecond
 	// maxLoneSilence replaces maxSilence if no other drone is expected to have alternativeSNRDB, or as much as the present one.
 	maxLoneSilence, alternativeSNRDB = 2500 * time.Millisecond, 8
@@ -42,6 +43,8 @@ const (
 	maxPassiveScanCount = 4
 	// maxStartTime bounds the search for the best drone, after which a handheld counts as settled.
 	maxStartTime = 8 * time.Second
+	// clientsPerJitterDB of a failed drone add 1 dB of randomness to the choice of the next.
+	clientsPerJitterDB = 10
 	// maxHandoverTime is for how long a handheld that has lost its link counts as handing over.
 	maxHandoverTime = 2 * time.Second
 )
@@ -110,7 +113,7 @@ func NewRoamer(environment *mesh.Environment, accessRadio Radio, links Links, ge
 		deadline:   now + dwellTime + time.Duration(environment.Random.Float64()*float64(retuneTime)), // handhelds that start together join at different times
 		listenTime: now, solicitationTime: mesh.Never, scanIndex: -1, switchTime: mesh.Never, handoverDueTime: mesh.Never, postponedUntil: now, guessTime: now,
 	}
-	r.table = candidateTable{radio: &r.radio, getMotion: getMotion, connectedTime: now}
+	r.table = candidateTable{radio: &r.radio, random: environment.Random, getMotion: getMotion, connectedTime: now}
 	r.channel = &r.radio.Channels[environment.Random.IntN(len(r.radio.Channels))]
 	return r, r.radio.configureChannel(r.channel, reach{})
 }
@@ -238,11 +241,13 @@ func (r *Roamer) configureRadio() {
 // findDrone joins the best known drone, or else scans the next channel.
 func (r *Roamer) findDrone(now time.Duration) {
 	r.table.removeExpired(nil, now)
-	minSNRDB := float64(minUsableSNRDB)
+	minSNRDB, jitterDB := float64(minUsableSNRDB), 0.0
 	if r.latest == nil {
 		minSNRDB = max(minSNRDB, firstScanSNRDB-scanStepDB*float64(r.scanCount))
+	} else { // the clients of a failed drone must not all choose the same successor
+		jitterDB = float64(r.latest.ClientCount) / clientsPerJitterDB
 	}
-	best, _ := r.table.selectBest(r.latest, now, func(c *candidate) bool {
+	best, _ := r.table.selectBest(r.latest, jitterDB, now, func(c *candidate) bool {
 		maxFailureCount := maxBlindJoinCount
 		if c.isHeard && c.heardTime >= max(r.listenTime, now-maxSilence) {
 			maxFailureCount *= 2
@@ -313,7 +318,7 @@ func (r *Roamer) superviseLink(now time.Duration) {
 		r.heardTime = max(r.heardTime, heardTime)
 	}
 	switch silence := now - r.heardTime; {
-	case silence >= maxSilence && (silence >= maxLoneSilence || r.hasAlternative(now)):
+	case (silence >= maxSilence || silence >= probeSilence && !isUp) && (silence >= maxLoneSilence || r.hasAlternative(now)):
 		r.environment.Counters["access_drones_lost"]++
 		r.selected.recordFailure(now)
 		r.findDrone(now)
@@ -341,7 +346,7 @@ func (r *Roamer) reviewDrone(now time.Duration) {
 	r.handoverDueTime = mesh.Never
 	r.deadline = now + time.Duration((0.5+r.environment.Random.Float64())*float64(reviewInterval))
 	r.table.removeExpired(r.selected, now)
-	best, bestScore := r.table.selectBest(r.selected, now, func(c *candidate) bool {
+	best, bestScore := r.table.selectBest(r.selected, 0, now, func(c *candidate) bool {
 		return c != r.selected && (now >= r.guessTime || !r.table.isGuessed(c, now))
 	})
 	if isAlone := r.selected.reachableCount == 1 && (best == nil || r.table.isOnIsland(best)); isAlone && !isBusy && len(r.radio.Channels) > 1 &&

@@ -195,6 +195,13 @@ func TestCrowdSpreadsOverSeveralDrones(t *testing.T) {
 	assert.Less(t, slices.Max(slices.Collect(maps.Values(counts))), 128, "a radio's peers: %v", counts)
 	assert.Less(t, counts[0], 5)
 	assert.Less(t, f.GetCounters()["access_handovers"]-startCount, uint64(60), "the crowd does not oscillate")
+
+	failed := f.drones[4].id
+	f.Kill(failed)
+	f.Run(1600 * time.Millisecond)
+	after := f.countClients()
+	assert.Less(t, after[0]+after[failed], counts[failed]/10, "%v, and then %v", counts, after)
+	assert.Less(t, slices.Max(slices.Collect(maps.Values(after))), 100, "%v, and then %v", counts, after)
 }
 
 func TestHandheldsFollowADroneThatLeavesARadarChannel(t *testing.T) {
