@@ -25,8 +25,8 @@ const (
 const (
 	// candidateLifetime is how long a drone that is neither heard nor advertised stays a candidate.
 	candidateLifetime = 20 * time.Second
-	// maxCandidateCount bounds what unauthenticated beacons can add.
-	maxCandidateCount = 64
+	// maxCandidateCount bounds the table, of which unauthenticated beacons can fill half.
+	maxCandidateCount = 96
 	// A beacon has signalWeight in the averages of its drone, and commonLossWeight in that of all drones.
 	signalWeight, commonLossWeight = 0.15, 0.005
 	// minRetryDelay doubles with each consecutive failure of a drone.
@@ -68,6 +68,8 @@ type candidate struct {
 	wasSilent    bool // at its latest failure, so that its next beacon ends the delay
 }
 
+func (c *candidate) isAdvertised() bool { return c.Channel != 0 }
+
 // candidateTable ranks the drones that a handheld has heard, or that its drones have advertised.
 type candidateTable struct {
 	radio      *Radio
@@ -88,11 +90,11 @@ func (t *candidateTable) findCandidate(drone mesh.NodeID) *candidate {
 	return nil
 }
 
-// updateCandidate returns the entry of drone on channel, or nil if the table is full.
-func (t *candidateTable) updateCandidate(drone mesh.NodeID, channel *radio.ChannelInfo, now time.Duration) *candidate {
+// updateCandidate returns the entry of drone on channel, or nil if it is new and the table has maxCount entries.
+func (t *candidateTable) updateCandidate(drone mesh.NodeID, channel *radio.ChannelInfo, maxCount int, now time.Duration) *candidate {
 	c := t.findCandidate(drone)
 	if c == nil {
-		if len(t.candidates) >= maxCandidateCount {
+		if len(t.candidates) >= maxCount {
 			return nil
 		}
 		c = &candidate{Cell: Cell{Drone: drone}, retryTime: now}
@@ -103,11 +105,11 @@ func (t *candidateTable) updateCandidate(drone mesh.NodeID, channel *radio.Chann
 }
 
 func (t *candidateTable) recordCell(cell *Cell, reachableCount int, now time.Duration) {
-	if known := t.findCandidate(cell.Drone); known != nil && known.Channel != 0 && cell.Time < known.Time {
+	if known := t.findCandidate(cell.Drone); known != nil && known.isAdvertised() && cell.Time < known.Time {
 		return
 	}
 	if channel := t.radio.findChannel(cell.Channel); channel != nil && cell.Drone.IsDrone() {
-		if c := t.updateCandidate(cell.Drone, channel, now); c != nil {
+		if c := t.updateCandidate(cell.Drone, channel, maxCandidateCount, now); c != nil {
 			c.Cell, c.reachableCount = *cell, reachableCount
 		}
 	}
@@ -208,7 +210,7 @@ func (t *candidateTable) getScore(c, reference *candidate, isJoined bool, now ti
 		signalDB: min(t.estimateSNR(c, now), maxUsefulSNRDB),
 		loadDB:   10 * math.Log10((1+share*share+math.Pow(clientCount/crowdClientCount, 4))/(1-0.009*float64(c.BusyPercent))),
 	}
-	if c.Channel == 0 {
+	if !c.isAdvertised() {
 		s.loadDB = unknownLoadDB
 	}
 	s.signalDB -= max(weakSNRDB-s.signalDB, 0)

@@ -34,11 +34,12 @@ func getMaxDistance(channel *radio.ChannelInfo, snrDB float64) float64 {
 
 // getCoveredDistance returns the distance that the coverage class must cover between two nodes whose link has snrDB.
 func getCoveredDistance(a, b *predict.Motion, channel *radio.ChannelInfo, snrDB float64, now time.Duration) float64 {
-	const marginM = 150
+	const marginM, positionTrustDB = 100, 4
 	if !a.Valid || !b.Valid {
 		return getMaxDistance(channel, snrDB)
 	}
-	return math.Hypot(getSeparation(a, b, now), flightHeightM) + marginM
+	// A wrong position must not leave the frames of a weak link unanswered.
+	return max(math.Hypot(getSeparation(a, b, now), flightHeightM)+marginM, getMaxDistance(channel, snrDB+positionTrustDB))
 }
 
 func (s *Server) measureClients(now time.Duration) {

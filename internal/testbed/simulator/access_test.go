@@ -177,13 +177,62 @@ func TestHandheldsLeaveADrainingDrone(t *testing.T) {
 
 func TestDistantHandheldFindsADroneThatHasReducedItsPower(t *testing.T) {
 	f := newAccessFixture(t, 3000, "{name: fleet, count: 4, speed_mps: [0, 0], region: [0, 0, 200, 200]}",
-		"{name: distant, count: 1, placement: {kind: point, at: [2100, 100], radius_m: 1}}", nil)
+		"{name: distant, count: 1, placement: {kind: point, at: [2450, 100], radius_m: 1}}", nil)
 	f.Kill(sender)
 	f.Run(10 * time.Second)
 	f.Restart(scenario.DiskSame, sender)
 	f.waitUntil(10*time.Second, "link", func() bool { return f.findDroneOf(sender) != 0 })
 	f.Run(10 * time.Second)
 	assert.NotZero(t, f.findDroneOf(sender))
+}
+
+// displacedNavigator reports a position that is wrong by offset.
+type displacedNavigator struct {
+	geo.Navigator
+	offset geo.Point
+}
+
+func (n displacedNavigator) GetFix() geo.Fix {
+	fix := n.Navigator.GetFix()
+	fix.Position = fix.Position.Add(n.offset)
+	return fix
+}
+
+func TestHandheldWithAWrongPositionUploads(t *testing.T) {
+	f := newAccessFixture(t, 3000, "{name: fleet, count: 4, speed_mps: [0, 0], region: [0, 0, 200, 200]}",
+		"{name: distant, count: 1, placement: {kind: point, at: [1100, 100], radius_m: 1}}",
+		func(id mesh.NodeID, navigator geo.Navigator) geo.Navigator {
+			if id.IsDrone() {
+				return navigator
+			}
+			return displacedNavigator{navigator, geo.Point{X: -1000}}
+		})
+	f.Run(5 * time.Second)
+	f.requireSuccesses(f.submitStandardJobs(3, time.Second, standardDeadline))
+}
+
+func TestBeaconsOfAnotherMissionCauseNoHandover(t *testing.T) {
+	f := newAccessFixture(t, 3600, stationaryDrones, "{name: team, count: 1, placement: {kind: point, at: [10, 10], radius_m: 1}}", nil)
+	f.Run(10 * time.Second)
+	drone, before := f.findDroneOf(sender), f.GetCounters()
+	var beacon []byte
+	f.FilterPacket = func(receiver mesh.NodeID, packet radio.Packet) bool {
+		if receiver == sender && len(packet.Data) > 5 && mesh.NodeID(binary.LittleEndian.Uint32(packet.Data[1:])) == drone {
+			beacon = slices.Clone(packet.Data)
+		}
+		return true
+	}
+	f.waitUntil(time.Second, "beacon", func() bool { return beacon != nil })
+	f.FilterPacket = nil
+	for index := range 1000 {
+		if id := mesh.DroneID(index % 200); id != drone {
+			binary.LittleEndian.PutUint32(beacon[1:], uint32(id))
+			f.InjectPacket(sender, radio.Packet{Source: 999, HasSignal: true, SignalDBm: -40, Data: slices.Clone(beacon)}, 0)
+		}
+		f.Run(10 * time.Millisecond)
+	}
+	assert.Equal(t, drone, f.findDroneOf(sender))
+	assert.Equal(t, before["access_handovers"], f.GetCounters()["access_handovers"])
 }
 
 func TestCrowdSpreadsOverSeveralDrones(t *testing.T) {
