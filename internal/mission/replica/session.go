@@ -78,7 +78,7 @@ type airtimeBudget struct {
 }
 
 func (r *Replica) sendPacket(peer mesh.NodeID, packet []byte) {
-	class := mesh.ClassMessage
+	class := mesh.ClassDeferred
 	if len(packet) > mesh.PacketPayloadBytes {
 		class = mesh.ClassBackground
 	}

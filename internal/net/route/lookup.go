@@ -151,7 +151,10 @@ func (d *directory) exchangeLocations(e *envelope) {
 	previous, previousCount := e.destinationLocation, e.visitCount
 	e.originLocation, e.destinationLocation = d.getLocation(e.origin.ID), d.getLocation(e.destination)
 	if e.destination.IsHandheld() && !d.isUsable(e.destinationLocation) {
-		_, e.visitCount = d.findRendezvous(e.destination, e.visitCount)
+		var rendezvous mesh.NodeID
+		if rendezvous, e.visitCount = d.findRendezvous(e.destination, e.visitCount); rendezvous != 0 {
+			d.environment.Counters["route_rendezvous_hops"]++
+		}
 		switch isExhausted := e.visitCount == replicaCount && previousCount < replicaCount; {
 		case len(e.trace) == 0 && (e.destinationLocation.anchor != 0 || e.visitCount == replicaCount):
 			d.locate(e.destination)

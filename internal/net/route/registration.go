@@ -104,11 +104,11 @@ func (d *directory) selectRefresh(now time.Duration) {
 	index, _ := slices.BinarySearch(r.anchored, r.refreshed+1)
 	r.refreshed = r.anchored[index%len(r.anchored)]
 	d.getRecord(r.refreshed).registration = registration{}
-	distance := 0
+	hopCount := 0.0
 	for _, replica := range d.ring.getReplicas(r.refreshed) {
-		distance += d.routes.getDistance(mesh.NodeID(replica))
+		hopCount += d.ring.estimateHopCount(mesh.NodeID(replica))
 	}
-	r.nextRefreshTime = now + max(refreshHopInterval*time.Duration(distance)/hopDistance, minRefreshPeriod/time.Duration(len(r.anchored)))
+	r.nextRefreshTime = now + max(time.Duration(hopCount*float64(refreshHopInterval)), minRefreshPeriod/time.Duration(len(r.anchored)))
 }
 
 // requestReplicas asks the two drones that share this drone's records as a rendezvous drone for them, once in each run.

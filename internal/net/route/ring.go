@@ -2,6 +2,7 @@ package route
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -63,6 +64,14 @@ func (r *ring) isAmongNearest(drone mesh.NodeID, count int) bool {
 }
 
 func (r *ring) isInVicinity(drone mesh.NodeID) bool { return r.isAmongNearest(drone, r.vicinityCount) }
+
+// estimateHopCount assumes drones that are spread over an area. A route's distance is no measure of hops on a shared channel.
+func (r *ring) estimateHopCount(drone mesh.NodeID) float64 {
+	if int(drone) >= len(r.ranks) {
+		return 0
+	}
+	return math.Sqrt(float64(r.ranks[drone]))
+}
 
 // updateRing follows the routes.
 func (d *directory) updateRing(now time.Duration) {
