@@ -131,8 +131,19 @@ func (l *loader) assignFerries(all []itinerary) {
 		}
 		l.loadBest(target, leaving, func(ferry itinerary) float64 { return -ferry.excursion })
 		l.loadBest(target, leaving, func(ferry itinerary) float64 { return ferry.departureIn.Minutes() })
-		l.loadBest(target, unlocated, func(ferry itinerary) float64 { return -ferry.excursion })
+		l.loadBest(target, target.selectLikelyDepartures(unlocated), func(ferry itinerary) float64 { return -ferry.excursion })
 	}
+}
+
+// selectLikelyDepartures omits the candidates that will probably stay, if a carrier has confirmed all of t's messages and
+// has lately left with them. Most drones with a low risk of isolation stay, and each would get all those messages again.
+func (t *destination) selectLikelyDepartures(candidates []itinerary) []itinerary {
+	const minRisk = 0.5
+	index := slices.IndexFunc(t.carriers, func(c *carrier) bool { return c.wasAway && c.isCurrent && t.Clock.Now()-c.loadedAt < maxMotionHorizon })
+	if index < 0 || t.isReachable(t.carriers[index].drone) {
+		return candidates
+	}
+	return slices.DeleteFunc(slices.Clone(candidates), func(candidate itinerary) bool { return candidate.excursion < minRisk })
 }
 
 // hasCloserCarrier keeps each patrol that turns toward the recipient from getting copies.

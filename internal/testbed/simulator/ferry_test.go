@@ -123,9 +123,7 @@ func TestMessagesCrossAPartitionWithoutGPS(t *testing.T) {
 	t.Parallel()
 	parsed, err := scenario.Load(shuttleScenario)
 	require.NoError(t, err)
-	crossedCount, copyCount := startFixture(t, Config{Scenario: parsed, WrapNavigator: RemoveFix}).requireTimelyCrossings()
-	// Each drone that wrongly expects to leave adds about half a copy of each message. docs/messages.md gives the bound.
-	require.LessOrEqual(t, copyCount, 3*crossedCount)
+	startFixture(t, Config{Scenario: parsed, WrapNavigator: RemoveFix}).requireFerryService()
 }
 
 func TestKnownIssueMessageMissesAFerryWithoutGPS(t *testing.T) {
