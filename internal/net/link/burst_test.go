@@ -75,7 +75,7 @@ func TestMessagesAndAcknowledgementsShareFramesOnAContendedChannel(t *testing.T)
 	f.run(time.Second)
 	assert.Len(t, f.getNode(d(0)).received, messageCount)
 	assert.Len(t, f.getNode(d(1)).received, messageCount)
-	assert.LessOrEqual(t, len(frames), 2*14, "each end sends one frame in 400 ms")
+	assert.LessOrEqual(t, len(frames), 2*15, "each end sends one frame for about seven datagrams, which have then together waited for four holds")
 }
 
 func TestUrgentDatagramTakesTheHeldOnesAlong(t *testing.T) {
