@@ -22,7 +22,7 @@ const (
 	// maxWantedCount bounds the links that a drone wants for detours. It does not bound those that connectivity needs.
 	maxWantedCount = 6
 	// costHysteresis is the factor by which a replacement must be cheaper to end a link, and may be dearer to prevent one.
-	costHysteresis = 1.12
+	costHysteresis = 1.3
 	// A link to any drone is wanted if the route costs more than maxStretch times the link, plus stretchAllowance.
 	maxStretch, stretchAllowance = 2, 4 * hopDistance
 
@@ -47,7 +47,7 @@ const (
 	// listeningTime is how long a new drone collects beacons before it selects. Every drone sends one in that time.
 	listeningTime = 1100 * time.Millisecond
 	// hearingTimeout is the silence after which a drone is no candidate for a new link.
-	hearingTimeout = 3500 * time.Millisecond
+	hearingTimeout = 5 * time.Second
 	// A wanted link that is not up after connectTimeout is not wanted for connectPause, so that it does not displace others.
 	connectTimeout, connectPause = 4 * time.Second, 6 * time.Second
 	// minLinkLifetime is the least time for which a link is wanted, so that the routes show its effect first.
@@ -182,9 +182,9 @@ func (t *topology) updateLinkDistance(n *neighbor, now time.Duration) {
 		n.linkDistance = hopDistance * int(min(math.Round(t.neighbors.getLinkCost(n, now)), maxLinkDistance/hopDistance))
 		return
 	}
-	const noiseDivisor = 4
+	const minRatio = 1.6
 	distance := t.getDistance(h)
-	if change := distance - n.linkDistance; !n.hasSignalDistance || max(change, -change) > max(n.linkDistance/noiseDivisor, hopDistance/2) {
+	if !n.hasSignalDistance || float64(max(distance, n.linkDistance)) > minRatio*float64(min(distance, n.linkDistance)) {
 		n.linkDistance, n.hasSignalDistance = distance, true
 	}
 }

@@ -27,11 +27,11 @@ const (
 	requestLifetime = 10 * time.Second
 	// A drone replaces its list at most once in minListInterval, or less often if the swarm would otherwise exceed maxListsPerSecond.
 	// The traffic of a link thus does not grow with the swarm.
-	minListInterval, maxListsPerSecond = 2 * time.Second, 75
+	minListInterval, maxListsPerSecond = 3 * time.Second, 50
 	// listRenewalCount is the number of those intervals after which an unchanged list is flooded again, which repairs any loss.
-	listRenewalCount = 30
-	// recentListAge is the age of the lists that a newly selected or resumed link repeats. It exceeds the time for which a
-	// partition can go unnoticed.
+	listRenewalCount = 20
+	// recentListAge is the age up to which a newly selected link repeats the urgent lists. It exceeds the time for which a partition
+	// can go unnoticed.
 	recentListAge = holdTime + 2*refreshInterval
 	// maxUpdateBytes leaves room for other datagrams in the queue of mesh.ClassControl.
 	maxUpdateBytes = 8 << 10
@@ -116,7 +116,7 @@ func (u *updater) selectLink(n *neighbor, now time.Duration) {
 		u.topology.updateLinkDistance(n, now)
 	}
 	for origin := range u.lists {
-		if l := &u.lists[origin]; l.sequence != 0 && now-l.receiveTime < recentListAge {
+		if l := &u.lists[origin]; l.isUrgent && now-l.receiveTime < recentListAge {
 			n.queueList(mesh.NodeID(origin), false)
 		}
 	}
@@ -136,6 +136,12 @@ func (u *updater) handleLinkUp(n *neighbor, now time.Duration) {
 	}
 	n.metrics, n.linkDistance, n.hasSignalDistance, n.requestEndTime = held.metrics, held.linkDistance, held.hasSignalDistance, held.requestEndTime
 	u.selectLink(n, now)
+	// The break may have lost the updates since the neighbor was last heard, or shortly before.
+	for origin := range u.lists {
+		if l := &u.lists[origin]; l.sequence != 0 && l.receiveTime > held.holdEndTime-holdTime-2*refreshInterval {
+			n.queueList(mesh.NodeID(origin), false)
+		}
+	}
 	if now < held.syncEndTime {
 		n.needsLists = true
 		u.queueAllLists(n, now)
@@ -250,6 +256,7 @@ func (u *updater) handleUpdate(n *neighbor, data []byte, now time.Duration) {
 		n.requestEndTime += requestLifetime
 	}
 	u.selectIfWanted(n, now)
+	n.isUrgentDue = n.isUrgentDue || now-n.updateTime >= refreshInterval*2/3 // an early refresh carries the acknowledgement
 	if flags&flagListsRequest != 0 {
 		u.queueAllLists(n, now)
 	}
