@@ -115,7 +115,11 @@ func (r *radioInterface) sendBeacon() {
 	packet = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(packet, b.keyID), b.counter)
 	packet = append(binary.LittleEndian.AppendUint16(packet, encodeTimestamp(l.now)), b.latest[beaconCounterBytes:]...)
 	packet = b.sealer.Seal(packet[:beaconHeaderBytes], l.makeNonce(b.counter), packet[beaconHeaderBytes:], packet[:beaconHeaderBytes])
-	l.radio.Send(address, packet, radio.Marking{Category: l.getDiscoveryCategory(r.kind), Kind: radio.KindBeacon, ControlBytes: len(packet)})
+	category := l.getDiscoveryCategory(r.kind)
+	if r.kind == InterfaceMesh && l.isMeshFiltered {
+		category = radio.CategoryVideo // behind the batches it would be late by seconds, and idle links would expire
+	}
+	l.radio.Send(address, packet, radio.Marking{Category: category, Kind: radio.KindBeacon, ControlBytes: len(packet)})
 	r.chargeTransmission(airBytes, airBytes)
 	r.otherRate.addBytes(l.now, airBytes)
 	r.sampler.servedBytes += float64(airBytes)

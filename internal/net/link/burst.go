@@ -18,7 +18,8 @@ const (
 	// maxVoiceBytes leaves room for the headers of the frames and for an acknowledgement.
 	maxVoiceBytes = maxSegmentBytes - 100
 	// A batch leaves before its hold has passed once its datagrams have together waited for holdsPerFrame holds, or
-	// once it has fullBatchBytes. That one also takes a faster lane, so the nodes with a backlog get the channel first.
+	// once it has fullBatchBytes. On an access link that one also takes a faster lane. On the mesh, the narrower window
+	// would add collisions just when the channel is full.
 	holdsPerFrame, fullBatchBytes = 4, 12 << 10
 	// fullBurstBytes end the hold of bulk.
 	fullBurstBytes = 48 << 10
@@ -241,7 +242,7 @@ func (b *burstTransport) sendBatch() time.Duration {
 		b.discoverThird()
 	}
 	first, r := b.selectBatchRadio(), &b.session.receiver
-	if b.getMessageBacklog() >= fullBatchBytes || r.isAckPending && r.isAckPrompt {
+	if b.radio.kind == InterfaceAccess && b.getMessageBacklog() >= fullBatchBytes || r.isAckPending && r.isAckPrompt {
 		b.flushBatch(first + laneFast)
 	} else {
 		b.flushBatch(first + laneBatch)

@@ -16,7 +16,7 @@ import (
 const (
 	// A drone starts sessions with the nearbyCount strongest drones, which remain nearby up to the rank maxNearbyCount.
 	// It keeps a session up to the rank maxSessionCount, since that costs no frame and its positions keep the ranking stable.
-	nearbyCount, maxNearbyCount, maxSessionCount = 8, 11, 24
+	nearbyCount, maxNearbyCount, maxSessionCount = 7, 10, 24
 	// A link to a nearby drone is replaced by replacementCount neighbors that are closer to both ends, so that one break leaves a detour.
 	replacementCount = 2
 	// maxWantedCount bounds the links that a drone wants for detours. It does not bound those that connectivity needs.

@@ -14,8 +14,9 @@ import (
 const (
 	minCoverageClass = 5
 	// rangeMarginMetres covers the drift of a drone between two of its beacons.
-	rangeMarginMetres     = 200
-	meshRTSThresholdBytes = 3000
+	rangeMarginMetres = 200
+	// RTS and CTS precede the frames above these lengths. The narrow channel has less power, so more of its senders are hidden.
+	wideRTSThresholdBytes, narrowRTSThresholdBytes = 3000, 200
 	// The window of batches has at least slotsPerDrone slots for each drone that is heard, within these bounds.
 	slotsPerDrone, minBatchSlots, maxBatchSlots = 4, 32, 512
 	// The slowest rate, whose frames silence the most drones for the longest time, is used only below slowRateDBm.
@@ -65,7 +66,10 @@ func (r *meshRadio) getSettings(surroundings route.MeshSurroundings) radio.Setti
 	t := r.tuning
 	settings := radio.Settings{
 		Channel: cmp.Or(t.Channel, r.channel.Number), WidthMHz: cmp.Or(t.WidthMHz, r.channel.MaxWidthMHz), PowerDBm: cmp.Or(t.PowerDBm, r.channel.MaxPowerDBm),
-		RTSThresholdBytes: cmp.Or(t.RTSThresholdBytes, meshRTSThresholdBytes), MinSignalDBm: t.MinSignalDBm, Windows: getMeshWindows(surroundings.HeardCount),
+		RTSThresholdBytes: cmp.Or(t.RTSThresholdBytes, wideRTSThresholdBytes), MinSignalDBm: t.MinSignalDBm, Windows: getMeshWindows(surroundings.HeardCount),
+	}
+	if settings.WidthMHz == 20 {
+		settings.RTSThresholdBytes = cmp.Or(t.RTSThresholdBytes, narrowRTSThresholdBytes)
 	}
 	neededClass := math.Ceil((surroundings.MaxRangeMetres + rangeMarginMetres) / radio.CoverageClassM)
 	settings.CoverageClass = max(cmp.Or(t.CoverageClass, minCoverageClass), uint8(min(neededClass, math.MaxUint8)))
