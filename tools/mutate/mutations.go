@@ -94,7 +94,7 @@ var mutations = []mutation{
 	{"predecessor-ignored", messageTests, []edit{{"protocol/message/early.go", "return r.inbox.hasPassed(current.predecessor) || r.isEarly(current)", "return true"}}},
 	{"status-before-sync", messageTests, []edit{{"protocol/message/progress.go", "return &m.unsynced.synced", ""}}},
 	{"no-stream-check", messageTests, []edit{{"protocol/message/stream_check.go", "if c.isStarted[sender] {", "if true {"}}},
-	{"marks-ignored", messageTests, []edit{{"protocol/message/stream_check.go", "reply.getSpan().contains(check.first.Sequence)", "false"}}},
+	{"marks-ignored", messageTests, []edit{{"protocol/message/stream_check.go", "reply.recipient != r.Self.ID || check == nil", "true || check == nil"}}},
 	{"cumulative-receipt", messageTests, []edit{{"protocol/message/dispatcher.go", "delivered.after + 1", "1"}}},
 	{"cumulative-mark", messageTests, []edit{{"protocol/message/marks.go", "delivered.contains(id.Sequence)", "delivered.last >= id.Sequence"}}},
 	{"span-from-the-start", messageTests, []edit{{"protocol/message/span.go", "spanStart{recipient, e[stream]}", "spanStart{recipient, 0}"}}},
