@@ -95,6 +95,6 @@ func getMeshWindows(heardCount int) [radio.CategoryCount]radio.ContentionWindow 
 	}
 	return [...]radio.ContentionWindow{
 		radio.CategoryVoice: getWindow(slots/32, slots/8), radio.CategoryVideo: getWindow(slots/8, slots),
-		radio.CategoryBestEffort: getWindow(slots, 4*slots), radio.CategoryBackground: getWindow(slots/2, 4*slots),
+		radio.CategoryBestEffort: getWindow(slots, 4*slots), radio.CategoryBackground: getWindow(slots/8, slots/2),
 	}
 }
