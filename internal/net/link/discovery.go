@@ -35,3 +35,11 @@ func (l *localNode) admitMeshBeacon(id mesh.NodeID, packet *radio.Packet) bool {
 	l.isMeshFiltered = true
 	return l.meshFilter(id, packet.Source, packet.SignalDBm)
 }
+
+// getSharedControlRate returns the control budget of one link on a shared mesh channel, in bytes per second. Hundreds of
+// links have the same budget on the same air, so it falls to a minimum as the channel fills.
+func (r *radioInterface) getSharedControlRate() float64 {
+	const minRate, maxRate, idleShare, fullShare = 1500, 15000, 0.2, 0.4
+	freeShare := min(max((fullShare-r.contention.busyShare)/(fullShare-idleShare), 0), 1)
+	return minRate + (maxRate-minRate)*freeShare*freeShare
+}

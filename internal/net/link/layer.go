@@ -244,6 +244,9 @@ func (l *Layer) GetControlBytesPerSecond(kind Interface) float64 {
 	if l.interfaces[kind] == nil {
 		return 0
 	}
+	if kind == InterfaceMesh && l.isMeshFiltered {
+		return l.interfaces[kind].getSharedControlRate()
+	}
 	return l.interfaces[kind].typicalLinkRate * linkControlShare
 }
 
