@@ -39,7 +39,10 @@ const (
 	// guessedSNRDB is assumed for an advertised drone without a position or a measurement.
 	guessedSNRDB = 16
 	// Below weakSNRDB, the interference of other cells makes frames fail at any rate, so each decibel counts twice.
-	weakSNRDB = 14
+	// Below marginalSNRDB it counts three times.
+	weakSNRDB, marginalSNRDB = 14, 11
+	// maxFadeGainDB bounds the trust in a signal that is stronger than predicted. Such a fade lasts only seconds.
+	maxFadeGainDB = 1.5
 	// Long copies take most of the airtime between drones, so a drone loses isolationSlopeDB for each tenfold of the distance to
 	// its nearest drone, within these bounds. See journal/copy-slots.md.
 	isolationSlopeDB, minIsolationM, maxIsolationM = 15, 500, 1500
@@ -178,7 +181,7 @@ func (t *candidateTable) estimateSNR(c *candidate, now time.Duration) float64 {
 	case own.Valid && c.Motion.Valid:
 		lossDB := t.commonLossDB
 		if isMeasured && c.hasExcessLoss {
-			lossDB = c.excessLossDB
+			lossDB = max(c.excessLossDB, lossDB-maxFadeGainDB)
 		}
 		return predictSNR(c.channel, getSeparation(own, &c.Motion, now+predictionHorizon)) - lossDB
 	case isMeasured:
@@ -213,7 +216,7 @@ func (t *candidateTable) getScore(c, reference *candidate, isJoined bool, now ti
 	if !c.isAdvertised() {
 		s.loadDB = unknownLoadDB
 	}
-	s.signalDB -= max(weakSNRDB-s.signalDB, 0)
+	s.signalDB -= max(weakSNRDB-s.signalDB, 0) + max(marginalSNRDB-s.signalDB, 0)
 	s.signalDB -= t.getIsolationDB(c, now)
 	if c.IsDeparting || t.isOnIsland(c) && (now-t.connectedTime >= islandDelay || reference == nil || c.reachableCount != reference.reachableCount) {
 		s.signalDB -= islandPenaltyDB
