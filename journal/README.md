@@ -148,6 +148,9 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Scenarios for a disaster's faults](disaster-scenarios.md)
 - [A frame-level model of Wi-Fi](wifi-model.md)
 - [Default settings of the Wi-Fi radios](wifi-defaults.md)
+- [Access channels](access-channels.md)
+- [One drone for each handheld, and handover](access-handover.md)
+- [Power and other settings of the access radios](access-power.md)
 - [The baseline on Wi-Fi](wifi-baseline.md)
 - [Review of the Wi-Fi model](wifi-model-review.md)
 - [Radios that share the air](shared-air.md)
