@@ -2,6 +2,7 @@ package route
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -173,6 +174,12 @@ func (d *droneRole) getReturnCost() float64 {
 // or from this drone, is weak, queued or broken, any neighbor that the handheld prefers may deliver instead.
 func (d *droneRole) findRelay(q *query, maxCost float64, now time.Duration) (best hop) {
 	target, exitCost, preferred := d.findTarget(q)
+	if d.neighbors.isShared && preferred == nil && target != d.routes.self && d.routes.isReachable(target) {
+		detour := d.updater.findDetour(target, q.blocked)
+		if detour.remaining += toDistance(exitCost); detour.next != nil && (math.IsInf(maxCost, 1) || d.updater.findUsable(q.destination) == nil) {
+			return detour
+		}
+	}
 	for _, n := range d.neighbors.drones {
 		m, penalty := n.getMetric(target), 0.0
 		switch {
@@ -191,7 +198,7 @@ func (d *droneRole) findRelay(q *query, maxCost float64, now time.Duration) (bes
 			continue
 		}
 		if cost := remaining + penalty + d.neighbors.getSendingCost(n, q, now); cost < maxCost {
-			best, maxCost = hop{n, toDistance(remaining)}, cost
+			best, maxCost = hop{next: n, remaining: toDistance(remaining)}, cost
 		}
 	}
 	return best

@@ -34,6 +34,7 @@ type progress struct {
 	detourCount int
 	// visitCount is the number of rendezvous drones that had no usable record of the destination.
 	visitCount int
+	blocked    blockedLinks
 }
 
 // envelope is a relayed datagram. Each drone rewrites all of it but the body, under the link's
@@ -57,7 +58,7 @@ type address struct {
 
 // appendHeader appends everything that precedes the body.
 func (e *envelope) appendHeader(buffer wire.Buffer, now time.Duration) wire.Buffer {
-	buffer = buffer.Byte(kindRelayed).Size(len(e.trace))
+	buffer = e.blocked.appendTo(buffer.Byte(kindRelayed).Size(len(e.blocked.getLinks())*(maxTraceLength+1) + len(e.trace)))
 	for _, id := range e.trace {
 		buffer = buffer.Node(id)
 	}
@@ -68,11 +69,13 @@ func (e *envelope) appendHeader(buffer wire.Buffer, now time.Duration) wire.Buff
 // readEnvelope decodes the data after kindRelayed. The trace is appended to trace.
 func readEnvelope(data []byte, trace []mesh.NodeID, now time.Duration) (envelope, error) {
 	reader := wire.NewReader(data)
-	for range reader.Count(maxTraceLength) {
+	lengths := reader.Count(maxBlockedCount*(maxTraceLength+1) + maxTraceLength)
+	blocked := readBlockedLinks(reader, lengths/(maxTraceLength+1))
+	for range lengths % (maxTraceLength + 1) {
 		trace = append(trace, reader.Node())
 	}
 	remaining, counts := reader.Size(), reader.Count(maxDetourCount*(replicaCount+1)+replicaCount)
-	e := envelope{progress: progress{trace, remaining, counts / (replicaCount + 1), counts % (replicaCount + 1)}}
+	e := envelope{progress: progress{trace, remaining, counts / (replicaCount + 1), counts % (replicaCount + 1), blocked}}
 	e.originLocation, e.destinationLocation = readLocation(reader, now), readLocation(reader, now)
 	e.body = reader.Rest() // empty after an error, so that the address fails too
 	reader = wire.NewReader(e.body)

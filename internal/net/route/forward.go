@@ -30,6 +30,7 @@ type query struct {
 type hop struct {
 	next      *neighbor
 	remaining int
+	blocked   blockedLinks // that the datagram carries to next
 }
 
 // forwarder sends, relays and delivers unicast datagrams.
@@ -171,7 +172,7 @@ func (f *forwarder) originateDatagram(destination mesh.NodeID, protocol mesh.Pro
 		f.countEvent("route_dropped_unknown_device")
 		return false
 	}
-	e.progress = progress{trace: f.trace[:0], remaining: selected.remaining, detourCount: detourCount}
+	e.progress = progress{trace: f.trace[:0], remaining: selected.remaining, detourCount: detourCount, blocked: selected.blocked}
 	if f.directory != nil {
 		f.directory.exchangeLocations(&e)
 		e.trace = append(e.trace, f.environment.Self.ID)
@@ -267,7 +268,7 @@ func (f *forwarder) forwardEnvelope(e *envelope, class mesh.Class, now time.Dura
 			return
 		}
 	}
-	e.remaining = selected.remaining
+	e.remaining, e.blocked = selected.remaining, selected.blocked
 	f.sendEnvelope(selected.next, e, class, now)
 }
 

@@ -122,7 +122,7 @@ func (h *handheldRole) findRelayIn(partition mesh.NodeID, q *query, maxCost floa
 		}
 		cost += h.neighbors.getSendingCost(n, q, now)
 		if cost < maxCost {
-			best, maxCost = hop{n, maxDistance}, cost
+			best, maxCost = hop{next: n, remaining: maxDistance}, cost
 		}
 	}
 	return best

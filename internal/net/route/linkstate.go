@@ -2,6 +2,7 @@ package route
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -71,6 +72,11 @@ type linkGraph struct {
 	// computeTime is when the routes are computed next.
 	computeTime, computedTime time.Duration
 	heap                      distanceHeap
+	// firstHops holds, by drone ID, the drone after the source on each path of the latest computeDistances.
+	firstHops []uint16
+	// detourTrees caches computeTree until the routes are computed next. treeMetrics is its scratch space.
+	detourTrees map[blockedLinks][]treePath
+	treeMetrics []metric
 }
 
 func (g *linkGraph) getList(id mesh.NodeID) *linkList {
@@ -109,8 +115,9 @@ func (g *linkGraph) computeRoutes(now time.Duration) {
 	}
 	t.routes, t.reachableCount = growSlice(t.routes, len(g.lists)), 1
 	clear(t.routes)
+	clear(g.detourTrees)
 	for n := range t.listAdvertisers {
-		n.metrics = g.computeDistances(n.metrics, n.id, []mesh.NodeID{t.self})
+		n.metrics = g.computeDistances(n.metrics, n.id, []mesh.NodeID{t.self}, nil)
 		for id, m := range n.metrics {
 			r, distance := &t.routes[id], uint16(min(int(m.distance)+n.linkDistance, maxDistance))
 			switch {
@@ -126,15 +133,15 @@ func (g *linkGraph) computeRoutes(now time.Duration) {
 	}
 }
 
-// computeDistances returns the distances from source on the paths that avoid excluded, by Dijkstra's algorithm. It reuses
+// computeDistances returns the distances from source on the paths that avoid excluded and blocked, by Dijkstra's algorithm. It reuses
 // the storage of metrics.
-func (g *linkGraph) computeDistances(metrics []metric, source mesh.NodeID, excluded []mesh.NodeID) []metric {
-	metrics = growSlice(metrics, len(g.lists))
+func (g *linkGraph) computeDistances(metrics []metric, source mesh.NodeID, excluded []mesh.NodeID, blocked []blockedLink) []metric {
+	metrics, g.firstHops = growSlice(metrics, len(g.lists)), growSlice(g.firstHops, len(g.lists))
 	clear(metrics)
 	for _, id := range excluded {
 		metrics[id].isValid = true // at the distance 0, which no path improves
 	}
-	metrics[source].isValid = true
+	metrics[source].isValid, g.firstHops[source] = true, 0
 	for g.heap = append(g.heap[:0], listedLink{id: uint16(source)}); len(g.heap) > 0; {
 		nearest := g.heap.popNearest()
 		if nearest.distance > metrics[nearest.id].distance {
@@ -142,8 +149,8 @@ func (g *linkGraph) computeDistances(metrics []metric, source mesh.NodeID, exclu
 		}
 		for _, listed := range g.lists[nearest.id].links {
 			distance := uint16(min(int(nearest.distance)+int(listed.distance), maxDistance))
-			if m := &metrics[listed.id]; !m.isValid || distance < m.distance {
-				*m = metric{distance: distance, isValid: true}
+			if m := &metrics[listed.id]; (!m.isValid || distance < m.distance) && !slices.Contains(blocked, newBlockedLink(nearest.id, listed.id)) {
+				*m, g.firstHops[listed.id] = metric{distance: distance, isValid: true}, cmp.Or(g.firstHops[nearest.id], listed.id)
 				g.heap.pushEntry(listedLink{listed.id, distance})
 			}
 		}

@@ -32,7 +32,7 @@ func TestDistancesEqualThoseOfRepeatedRelaxation(t *testing.T) {
 				}
 			}
 		}
-		require.Equal(t, expected, g.computeDistances(nil, source, []mesh.NodeID{excluded}))
+		require.Equal(t, expected, g.computeDistances(nil, source, []mesh.NodeID{excluded}, nil))
 	}
 }
 
