@@ -41,6 +41,7 @@ func (l *Log) updateClients() {
 			added := &client{peer: peer, arrivedAt: l.environment.Clock.Now()}
 			added.timer.Fire = func() { l.offerPage(added) }
 			l.clients.Set(peer.ID, added)
+			l.pushExpedited(peer.ID)
 			if l.entries.Len() > 0 {
 				l.timers.ScheduleAfter(&added.timer, 0)
 			}

@@ -1,6 +1,7 @@
 package allhands
 
 import (
+	"slices"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
@@ -8,16 +9,58 @@ import (
 )
 
 // On a contended channel each ClassUrgent datagram costs two frames, and a flood has one for every link and every handheld.
-// Only the first two copies of an entry are worth that. The other records share the links' batches, which wait on
-// each hop, so every timeout of the log grows with that wait. See journal/maydays-on-a-shared-channel.md.
+// The first two copies of an urgent entry are worth that, and so is its whole flood while such entries are rare.
+// The other records share the links' batches, which wait on each hop, so every timeout of the log grows with that wait.
+// See journal/maydays-on-a-shared-channel.md.
+
+// A drone *expedites* an urgent entry: it floods and delivers it in ClassUrgent, and pushes it to the clients that arrive soon after it.
+const (
+	// It expedites one entry per expediteInterval, after a burst of expediteBurst. That bounds the frames of a mass mayday.
+	expediteInterval, expediteBurst = time.Second, 4
+	// expediteDuration covers a handover that is in progress when the entry arrives.
+	expediteDuration = time.Second
+	// arrivalCheckInterval is the period in which a drone with an expedited entry looks for new clients.
+	arrivalCheckInterval = 20 * time.Millisecond
+)
+
+// expediter holds the entries that a drone has expedited within expediteDuration.
+type expediter struct {
+	expedited    []*entry
+	paidUntil    time.Duration // of expediteInterval
+	arrivalTimer timer.Timer
+}
+
+// expediteEntry expedites the new entry e, if it is urgent and the rate allows it.
+func (l *Log) expediteEntry(e *entry) {
+	paidUntil := max(l.paidUntil, e.arrivedAt) + expediteInterval
+	if selectClass(&e.Entry) == mesh.ClassUrgent && paidUntil-e.arrivedAt <= expediteBurst*expediteInterval {
+		l.paidUntil, l.expedited = paidUntil, append(l.expedited, e)
+		l.timers.ScheduleWithin(&l.arrivalTimer, arrivalCheckInterval)
+	}
+}
+
+func (l *Log) checkArrivals() {
+	l.updateClients()
+	l.expedited = slices.DeleteFunc(l.expedited, func(e *entry) bool { return l.environment.Clock.Now()-e.arrivedAt >= expediteDuration })
+	if len(l.expedited) > 0 {
+		l.timers.ScheduleAfter(&l.arrivalTimer, arrivalCheckInterval)
+	}
+}
+
+// pushExpedited spares a new client the offer and the request, although its previous drone may have delivered the entries.
+func (l *Log) pushExpedited(handheld mesh.NodeID) {
+	for _, e := range l.expedited {
+		l.queueEntry(handheld, e, 0)
+	}
+}
 
 // An urgent entry must overtake an overload, in which batches take seconds for each hop.
 const (
 	// maxFloodHopDelay is the longest expected wait for a batch that it accepts.
-	maxFloodHopDelay = 500 * time.Millisecond
+	maxFloodHopDelay = 600 * time.Millisecond
 	// batchTimeout exceeds a mesh link's longest hold and acknowledgement delay. A batch that is unacknowledged for longer shows an
 	// overload or a blockage before Link.QueueDelay does, which needs the acknowledgement for its sample.
-	batchTimeout = 800 * time.Millisecond
+	batchTimeout = 1200 * time.Millisecond
 )
 
 // selectFloodClass returns the class in which link carries the urgent entries that no confirmation depends on.
@@ -39,19 +82,12 @@ func (l *Log) escalateIfLate(drone mesh.NodeID, entries []*entry) {
 		}
 		for _, e := range entries {
 			l.environment.Counters["all_hands_escalations"]++
-			l.queueEntry(drone, e, 0)
+			l.queueEntry(drone, e, 0).isAwaited = true
 		}
-		l.feeds.Get(drone).isAwaited = true
 	}}, batchTimeout)
 }
 
-// getHopDelay returns the mean wait for a batch on this drone's contended links to drones, or 0 without such links.
-func (l *Log) getHopDelay() (delay time.Duration) {
-	links := l.network.GetDroneLinks()
-	for index := range links {
-		if link := &links[index]; link.Hold > 0 {
-			delay += min(link.QueueDelay, 2*maxFloodHopDelay) / time.Duration(len(links))
-		}
-	}
-	return delay
+// getHopDelay returns the wait for a batch on this drone's links to drones, or 0 if they are not contended.
+func (l *Log) getHopDelay() time.Duration {
+	return min(mesh.GetHeldDelay(l.network.GetDroneLinks()), 2*maxFloodHopDelay)
 }

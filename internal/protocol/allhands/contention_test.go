@@ -10,7 +10,43 @@ import (
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
 )
 
-func TestOnlyTheFirstTwoCopiesAreUrgentOnAContendedChannel(t *testing.T) {
+// exhaustExpediting puts every drone in the state after a burst of urgent entries.
+func (s *swarm) exhaustExpediting() {
+	for _, drone := range s.drones {
+		drone.paidUntil = drone.environment.Clock.Now() + time.Hour
+	}
+}
+
+func TestExpeditedEntriesHaveALimitedRate(t *testing.T) {
+	s, urgentCount := newLine(t, 4, 4, 0), 0
+	s.Hold = 200 * time.Millisecond
+	s.Filter = func(datagram harness.Datagram) bool {
+		if datagram.Class == mesh.ClassUrgent && datagram.Destination == d(3) {
+			urgentCount++
+		}
+		return true
+	}
+	const entryCount, spacing = 20, expediteInterval / 8
+	for range entryCount {
+		s.publishEntry(0, PriorityMayday, 200, false)
+		s.Run(spacing)
+	}
+	require.Len(t, s.handhelds[3].received, entryCount)
+	require.Equal(t, expediteBurst+int(entryCount*spacing/expediteInterval), urgentCount)
+}
+
+func TestClientThatArrivesAfterAHandoverGetsAnExpeditedEntryUnasked(t *testing.T) {
+	s := newLine(t, 3, 3, 0)
+	s.Hold = 200 * time.Millisecond
+	s.Filter = func(datagram harness.Datagram) bool { return datagram.Class == mesh.ClassUrgent }
+	s.Disconnect(h(2), d(2))
+	sent := s.publishEntry(0, PriorityMayday, 200, false)
+	s.Run(260 * time.Millisecond)
+	s.Connect(h(2), d(1))
+	s.waitUntil(2*arrivalCheckInterval, "the client has it", func() bool { return s.handhelds[2].hasReceived(sent.ID) })
+}
+
+func TestOnlyTheFirstTwoCopiesOfABurstAreUrgentOnAContendedChannel(t *testing.T) {
 	for _, test := range []struct {
 		name                string
 		hold                time.Duration
@@ -23,6 +59,7 @@ func TestOnlyTheFirstTwoCopiesAreUrgentOnAContendedChannel(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			s, urgentCount := newLine(t, 6, 18, 0), 0
 			s.Hold = test.hold
+			s.exhaustExpediting()
 			s.Filter = func(datagram harness.Datagram) bool {
 				if datagram.Class == mesh.ClassUrgent {
 					urgentCount++
@@ -49,6 +86,7 @@ func TestCollectionOutlastsTheHoldsOfALongPath(t *testing.T) {
 func TestMaydayOvertakesBatchesThatDoNotArrive(t *testing.T) {
 	s := newLine(t, 6, 6, 0)
 	s.Hold, s.isRepairStuck = 200*time.Millisecond, true
+	s.exhaustExpediting()
 	s.Filter = func(datagram harness.Datagram) bool {
 		return datagram.Class == mesh.ClassUrgent || datagram.Destination.IsHandheld()
 	}

@@ -36,7 +36,7 @@ type feed struct {
 	timer  timer.Timer
 	// hasRequests reports that requested entries are still queued.
 	hasRequests bool
-	// isAwaited reports that an entry in queueUrgent cannot wait for a batch: it asks for a confirmation, or its batch is late.
+	// isAwaited reports that an entry in queueUrgent cannot wait for a batch: it asks for a confirmation, is expedited, or its batch is late.
 	isAwaited bool
 }
 
@@ -69,7 +69,7 @@ func (l *Log) sendCovered(neighbor mesh.NodeID, class mesh.Class) {
 	l.sendRecord(neighbor, class, &header)
 }
 
-func (l *Log) queueEntry(peer mesh.NodeID, e *entry, flags recordFlags) {
+func (l *Log) queueEntry(peer mesh.NodeID, e *entry, flags recordFlags) *feed {
 	current := l.feeds.Get(peer)
 	if current == nil {
 		current = &feed{peer: peer}
@@ -85,9 +85,10 @@ func (l *Log) queueEntry(peer mesh.NodeID, e *entry, flags recordFlags) {
 		queue = &current.queues[queueRequestedUrgent]
 	} else if isUrgent {
 		queue = &current.queues[queueUrgent]
-		current.isAwaited = current.isAwaited || flags.has(flagConfirmation)
+		current.isAwaited = current.isAwaited || flags.has(flagConfirmation) || slices.Contains(l.expedited, e)
 	}
 	queue.Set(e, queue.Get(e)|flags)
+	return current
 }
 
 func (f *feed) countEntries() (count int) {

@@ -49,6 +49,7 @@ type Log struct {
 	feeds   ordered.Map[mesh.NodeID, *feed]
 	clients ordered.Map[mesh.NodeID, *client]
 	collector
+	expediter
 	repair
 	findDistantDrone func(partner mesh.NodeID) mesh.NodeID
 	thirdCopyQueries ordered.Map[ID, *thirdCopyQuery]
@@ -69,6 +70,7 @@ func NewLog(config Config) *Log {
 		capacityBytes: cmp.Or(config.CapacityBytes, DefaultCapacityBytes), items: setsync.NewMemorySet(), senderBytes: map[mesh.NodeID]int{},
 	}
 	l.maintenanceTimer.Fire, l.reportTimer.Fire, l.syncer = l.runMaintenance, l.sendReports, l.newSyncer()
+	l.arrivalTimer.Fire, l.paidUntil = l.checkArrivals, environment.Clock.Now()
 	l.loadEntries()
 	l.timers.ScheduleAfter(&l.maintenanceTimer, 0)
 	config.Network.Handle(mesh.ProtocolAllHands, l.handleDatagram)
@@ -173,6 +175,9 @@ func (l *Log) addEntry(origin mesh.NodeID, r *record, isDurable bool) *entry {
 	}
 	if r.flags.has(flagCollecting) {
 		l.startCollection(e, origin)
+	}
+	if !r.flags.has(flagRequested) {
+		l.expediteEntry(e)
 	}
 	l.insertEntry(e)
 	if isDurable {
