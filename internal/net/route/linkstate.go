@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/wire"
 )
@@ -18,12 +19,15 @@ import (
 // maxListedLinks bounds a list, and maxListedDistance each of its links.
 const maxListedLinks, maxListedDistance = 64, 100 * hopDistance
 
+const listedPositionUnitM = 20
+
 type listedLink struct{ id, distance uint16 }
 
 // linkList is the latest known list of one drone. The zero value is unknown.
 type linkList struct {
 	sequence uint64
 	links    []listedLink
+	position geo.Point // zero without a fix
 	// isUrgent marks a list that may change which drones are reachable.
 	isUrgent    bool
 	encoded     []byte
@@ -31,7 +35,7 @@ type linkList struct {
 }
 
 func (l *linkList) encode(origin mesh.NodeID) {
-	buffer := wire.Buffer(nil).Node(origin).Uint(l.sequence).Bool(l.isUrgent).Size(len(l.links))
+	buffer := wire.Buffer(nil).Node(origin).Uint(l.sequence).Bool(l.isUrgent).Point(l.position, listedPositionUnitM).Size(len(l.links))
 	for _, listed := range l.links {
 		buffer = buffer.Size(int(listed.id)).Size(int(listed.distance))
 	}
@@ -40,7 +44,7 @@ func (l *linkList) encode(origin mesh.NodeID) {
 
 // readLinkList decodes a list into the storage of scratch, and fails reader at an impossible one.
 func readLinkList(reader *wire.Reader, scratch []listedLink) (origin mesh.NodeID, l linkList) {
-	origin, l.sequence, l.isUrgent, l.links = reader.Node(), reader.Uint(), reader.Bool(), scratch[:0]
+	origin, l.sequence, l.isUrgent, l.position, l.links = reader.Node(), reader.Uint(), reader.Bool(), reader.Point(listedPositionUnitM), scratch[:0]
 	for range reader.Count(maxListedLinks) {
 		listed := listedLink{uint16(reader.Count(int(mesh.MaxDroneID))), uint16(reader.Count(maxListedDistance))}
 		if listed.id == 0 || listed.distance < hopDistance {

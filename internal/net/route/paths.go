@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 )
 
@@ -13,6 +14,15 @@ func (r *Router) GetPathCost(id mesh.NodeID) float64 {
 		return 0
 	}
 	return float64(r.drone.routes.getDistance(id)) / hopDistance
+}
+
+// GetListedPosition returns the position in the link list of drone. Only a shared channel has such lists.
+func (r *Router) GetListedPosition(drone mesh.NodeID) (geo.Point, bool) {
+	if r.drone == nil || int(drone) >= len(r.drone.updater.lists) {
+		return geo.Point{}, false
+	}
+	position := r.drone.updater.lists[drone].position
+	return position, position != geo.Point{}
 }
 
 // ListReachableDrones returns the other drones to which a drone has a route, in ascending order of GetPathCost.

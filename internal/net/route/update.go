@@ -33,6 +33,8 @@ const (
 	// recentListAge is the age up to which a newly selected link repeats the urgent lists. It exceeds the time for which a partition
 	// can go unnoticed.
 	recentListAge = holdTime + 2*refreshInterval
+	// maxListedMoveM bounds the error of a listed position, so that two drones that seem 5 km apart are over 4 km apart.
+	maxListedMoveM = 400
 	// maxUpdateBytes leaves room for other datagrams in the queue of mesh.ClassControl.
 	maxUpdateBytes = 8 << 10
 )
@@ -174,12 +176,16 @@ func (u *updater) renewOwnList(now time.Duration) {
 	}
 	own := u.getList(u.routes.self)
 	renewed := linkList{sequence: own.sequence + 1, isUrgent: u.isOwnListUrgent, links: u.scratch[:0]}
+	if fix := u.neighbors.locator.navigator.GetFix(); fix.Valid {
+		renewed.position = fix.Position
+	}
 	for n := range u.routes.listAdvertisers {
 		renewed.links = append(renewed.links, listedLink{uint16(n.id), uint16(min(n.linkDistance, maxListedDistance))})
 	}
 	slices.SortFunc(renewed.links, func(a, b listedLink) int { return int(a.distance)<<16 + int(a.id) - int(b.distance)<<16 - int(b.id) })
 	renewed.links, u.scratch, u.isOwnListUrgent = renewed.links[:min(len(renewed.links), maxListedLinks)], renewed.links, false
-	if renewed.isUrgent || !slices.Equal(renewed.links, own.links) || now-own.receiveTime >= listRenewalCount*interval {
+	if renewed.isUrgent || !slices.Equal(renewed.links, own.links) || now-own.receiveTime >= listRenewalCount*interval ||
+		renewed.position.Distance(own.position) > maxListedMoveM {
 		renewed.encode(u.routes.self)
 		u.floodList(u.routes.self, renewed, nil, now)
 		u.countEvent("route_link_lists")

@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vuhara/swarmnet/internal/base/geo"
+	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
 )
 
@@ -39,4 +41,42 @@ func TestCrashOnAContendedMeshIsRepairedInTime(t *testing.T) {
 		pair[index].Crash()
 		s.waitForPair(repairTimeout)
 	}
+}
+
+// newSlowLineSwarm returns a newLineSwarm in which each hop takes 700 ms, so that a distant holder is 5.6 s away and back.
+func newSlowLineSwarm(t *testing.T) (*testSwarm, []*testDrone) {
+	s := newLineSwarm(t, 1, Tuning{})
+	s.Hold, s.Delay = 700*time.Millisecond, 700*time.Millisecond
+	_, err := s.drones[0].Add(s.newItem(itemID, 0))
+	require.NoError(t, err)
+	return s, s.waitForThreeHolders(20 * time.Second)
+}
+
+func TestDistantHolderOfASlowMeshIsFarAndStays(t *testing.T) {
+	s, holders := newSlowLineSwarm(t)
+	require.GreaterOrEqual(t, holders[0].Position.Distance(holders[2].Position), float64(distantMetres))
+	s.Run(time.Minute)
+	require.Equal(t, holders, s.waitForThreeHolders(time.Second))
+	require.Equal(t, 1, holders[0].thirdCopyCalls)
+}
+
+// listedTopology has the positions that the routes of a shared channel carry.
+type listedTopology struct {
+	Topology
+	swarm *testSwarm
+}
+
+func (l listedTopology) GetListedPosition(drone mesh.NodeID) (geo.Point, bool) {
+	if drone == 0 {
+		return geo.Point{}, false
+	}
+	return l.swarm.drones[drone.Index()].Position, true
+}
+
+func TestListedPositionsReplaceTheSurvey(t *testing.T) {
+	s := newLineSwarm(t, 1, Tuning{})
+	s.drones[0].config.Topology = listedTopology{s.drones[0].Node, s}
+	holders := s.addWaitingItem()
+	require.Equal(t, float64(distantMetres), holders[0].Position.Distance(holders[2].Position))
+	require.Zero(t, holders[0].Environment.Counters["custody_surveys"])
 }

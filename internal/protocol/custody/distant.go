@@ -10,7 +10,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/wire"
 )
 
-// Routes carry no positions, but pongs do. A drone that needs a distant holder pings a sample of the swarm, and takes the
+// Routes carry no positions, except on a shared channel, but pongs do. A drone that needs a distant holder pings a sample of the swarm, and takes the
 // first drone that is far enough, or else the farthest. It keeps that drone for all its items, so they share pings and datagrams.
 const (
 	// A new distant holder is distantMetres from the primary, and is replaced within minDistantMetres. No circle with a radius
@@ -30,6 +30,7 @@ const (
 type measuredDistance struct {
 	metres     float64
 	measuredAt time.Duration
+	pathDelay  time.Duration // by which its renewal may be late
 }
 
 // survey holds the distances of other drones.
@@ -40,6 +41,7 @@ type survey struct {
 	startedAt, pingedAt time.Duration
 	reachableCount      int           // at startedAt, or the least since
 	slowestRoundTrip    time.Duration // of the pongs; each survey halves it
+	listed              listedDrones
 	hasStarted          bool
 	checkedAt           time.Duration // of the latest advanceSurvey
 }
@@ -51,9 +53,21 @@ func (t *copyTable) getFix() geo.Fix {
 	return t.config.Navigator.GetFix()
 }
 
+// The flags of a pong.
+const (
+	pongHasPosition     = 1 << iota
+	pongHasStartedEmpty // see copyTable.hasStartedEmpty
+)
+
 func (t *copyTable) handlePing(origin mesh.NodeID, pingedAt time.Duration) {
-	fix := t.getFix()
-	record := t.scratch[:0].Byte(typePong).Duration(pingedAt).Bool(fix.Valid)
+	fix, flags := t.getFix(), byte(0)
+	if fix.Valid {
+		flags |= pongHasPosition
+	}
+	if t.hasStartedEmpty {
+		flags |= pongHasStartedEmpty
+	}
+	record := t.scratch[:0].Byte(typePong).Duration(pingedAt).Byte(flags)
 	if fix.Valid {
 		record = record.Point(fix.Position, 1)
 	}
@@ -61,7 +75,8 @@ func (t *copyTable) handlePing(origin mesh.NodeID, pingedAt time.Duration) {
 }
 
 func (t *copyTable) handlePong(origin mesh.Peer, reader *wire.Reader) {
-	pingedAt, remote := reader.Duration(), geo.Fix{Valid: reader.Bool()}
+	pingedAt, flags := reader.Duration(), reader.Byte()
+	remote := geo.Fix{Valid: flags&pongHasPosition != 0}
 	if remote.Valid {
 		remote.Position = reader.Point(1)
 	}
@@ -74,19 +89,22 @@ func (t *copyTable) handlePong(origin mesh.Peer, reader *wire.Reader) {
 		s.unanswered = slices.Delete(s.unanswered, index, index+1)
 		t.getPeer(origin.ID) // so that the pong is its first proof of life
 	}
+	if flags&pongHasStartedEmpty != 0 {
+		t.removeEmptiedHolder(origin, pingedAt)
+	}
 	t.recordPong(origin, pingedAt)
 	metres := t.config.Topology.GetPathCost(origin.ID) * metresPerPathCost
 	if own := t.getFix(); own.Valid && remote.Valid {
 		metres = own.Position.Distance(remote.Position)
 	}
 	if previous := s.distances.Get(origin.ID); !s.distances.Has(origin.ID) || pingedAt > previous.measuredAt {
-		s.distances.Set(origin.ID, measuredDistance{metres, pingedAt})
+		s.distances.Set(origin.ID, measuredDistance{metres, pingedAt, t.getPathDelay(origin.ID)})
 	}
 }
 
 func (s *survey) removeExpired(now time.Duration) {
 	for id, distance := range s.distances.All() {
-		if now > distance.measuredAt+distanceLifetime+surveyTimeout {
+		if now > distance.measuredAt+distance.pathDelay+distanceLifetime+surveyTimeout {
 			s.distances.Delete(id)
 		}
 	}
@@ -100,16 +118,19 @@ func (t *copyTable) advanceSurvey() bool {
 	}
 	s.checkedAt = now
 	reachable := t.config.Topology.ListReachableDrones()
-	roundTrip := mesh.LongPathDelayCount * t.getHeldDelay()
-	timeout := max(surveyTimeout, min(roundTrip, distanceLifetime))
+	var roundTrip time.Duration
+	if len(reachable) > 0 {
+		roundTrip = t.getPathDelay(reachable[len(reachable)-1])
+	}
+	timeout := max(surveyTimeout, roundTrip)
 	s.unanswered = slices.DeleteFunc(s.unanswered, func(id mesh.NodeID) bool { return now > s.startedAt+timeout || !slices.Contains(reachable, id) })
-	isOutdated := now > s.startedAt+distanceLifetime || len(reachable) != s.reachableCount && now >= s.startedAt+2*roundTrip
+	isOutdated := now > s.startedAt+distanceLifetime || len(reachable) != s.reachableCount && now >= s.startedAt+roundTrip
 	if len(s.unanswered) == 0 && (!s.hasStarted || isOutdated) {
 		t.countEvent("custody_surveys")
 		s.hasStarted, s.startedAt, s.pingedAt, s.reachableCount = true, now, now-mesh.Never/2, len(reachable)
 		s.unanswered, s.slowestRoundTrip = t.drawSample(reachable), s.slowestRoundTrip/2
 	}
-	if now >= s.pingedAt+max(surveyRetryInterval, s.slowestRoundTrip, roundTrip) {
+	if now >= s.pingedAt+max(surveyRetryInterval, s.slowestRoundTrip, roundTrip/2) {
 		s.pingedAt = now
 		for _, id := range s.unanswered {
 			t.sendPing(id)
@@ -135,10 +156,14 @@ func (t *copyTable) drawSample(reachable []mesh.NodeID) (sample []mesh.NodeID) {
 // mustWait reports that a survey has yet to decide.
 func (t *copyTable) chooseDistantHolder(c *Copy) (chosen mesh.NodeID, mustWait bool) {
 	current := c.assignment.distant
-	if !c.isWaiting || !c.IsPrimary() || current != 0 && t.survey.distances.Get(current).metres >= minDistantMetres {
+	if !c.isWaiting || !c.IsPrimary() {
 		return 0, false
 	}
-	if h := c.findHolder(current); h != nil && h.isFar && !t.survey.distances.Has(current) {
+	metres, isKnown := t.getDistance(current)
+	if current != 0 && metres >= minDistantMetres {
+		return 0, false
+	}
+	if h := c.findHolder(current); h != nil && h.isFar && !isKnown {
 		return 0, true // its first pong is due
 	}
 	chosen, isFarEnough, mustWait := t.selectDistantDrone(func(id mesh.NodeID) bool {
@@ -153,6 +178,9 @@ func (t *copyTable) chooseDistantHolder(c *Copy) (chosen mesh.NodeID, mustWait b
 // selectDistantDrone returns the first eligible drone that is far enough. Otherwise it returns 0 while a survey
 // awaits answers, and then the farthest.
 func (t *copyTable) selectDistantDrone(isEligible func(mesh.NodeID) bool) (chosen mesh.NodeID, isFarEnough, mustWait bool) {
+	if listed, isFarEnough, isDecided := t.selectListedDrone(isEligible); isDecided {
+		return listed, isFarEnough, false
+	}
 	farthestMetres := -1.0
 	for id, distance := range t.survey.distances.All() {
 		switch {

@@ -237,7 +237,8 @@ func (t *copyTable) announceConfirmation(c *Copy) {
 	}
 }
 
-// getConfirmationDelay returns the time within which a healthy h confirms an offer of c.
+// getConfirmationDelay returns the time within which a healthy h confirms an offer of c. On a long contended path it is
+// less, because a query is small, and a lost record would otherwise cost two round trips of many seconds.
 func (t *copyTable) getConfirmationDelay(c *Copy, h *holder) time.Duration {
 	delay := 2 * t.config.Store.GetSyncDelay()
 	if link, isLinked := t.config.Network.GetLink(h.ID); isLinked {
@@ -248,5 +249,5 @@ func (t *copyTable) getConfirmationDelay(c *Copy, h *holder) time.Duration {
 	if c.sharesSync() {
 		delay += 2 * maxWriteInterval
 	}
-	return max(min(max(delay, queryMinInterval), maxConfirmationDelay), 3*t.getHeldDelay())
+	return max(min(max(delay, queryMinInterval), maxConfirmationDelay), min(t.getHeldDelay()+t.getPathDelay(h.ID), max(3*t.getHeldDelay(), farPingFactor*idlePingDelay)))
 }

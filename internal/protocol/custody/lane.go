@@ -49,6 +49,9 @@ func (t *copyTable) isLaneFree(l *lane) bool {
 	if l.sentBytes == 0 && t.getNow() > l.sentAt+laneRetention {
 		l.windowBytes, l.isSlow, l.baseRoundTrip = minLaneBytes, false, mesh.Never
 	}
+	if l.sentBytes == 0 { // the least rate does not fall with the holds of a long path
+		l.windowBytes = max(l.windowBytes, int(minLaneBytes*t.getPathDelay(l.peer.ID)/laneTargetDelay))
+	}
 	return l.sentBytes < l.windowBytes && t.config.Network.GetBacklog(l.peer.ID, l.class) <= maxBacklogBytes &&
 		(l.sentBytes > 0 || !t.config.Network.HasUnacknowledged(l.peer.ID, l.class, l.sentAt))
 }
@@ -77,7 +80,7 @@ func (t *copyTable) leaveLane(h *holder) {
 	if l.unansweredBytes > 0 && (l.sentBytes < l.windowBytes || 4*l.unansweredBytes > l.sentBytes) {
 		return
 	}
-	delay := max(t.getNow()-l.startedAt-l.baseRoundTrip, time.Microsecond)
+	delay := max(t.getNow()-l.startedAt-max(l.baseRoundTrip, t.getPathDelay(l.peer.ID)), time.Microsecond)
 	factor := min(max(float64(laneTargetDelay)/float64(delay), minLaneFactor), maxLaneFactor)
 	windowBytes := int(float64(l.windowBytes) * factor)
 	if l.isSlow = factor == minLaneFactor; factor > 1 { // a short batch proves no more than its own size

@@ -19,6 +19,8 @@ const (
 	slowPingInterval                 = 200 * time.Millisecond
 	// On a contended mesh, the pings of a verdict span about seven delays of one hop, which counts as at most maxHeldDelay.
 	maxHeldDelay = 2 * time.Second
+	// maxPathDelay keeps a round trip within the deadPingCount pings of a far peer.
+	maxPathDelay = 15 * time.Second
 	// suspectPingCount replaces a peer for the copies that it has not confirmed, unless its link is congested or the mesh is contended.
 	suspectPingCount = 4
 	// deadPingCount replaces any peer for all copies, at most 3.4 s after its death on a free link.
@@ -35,14 +37,15 @@ const (
 
 // peer is a drone that holds some of this drone's items, or is a candidate for that.
 type peer struct {
-	mesh.Peer                 // Incarnation is that of the latest proof of life, or zero
-	aliveAt   time.Duration   // of that proof
-	pingTimes []time.Duration // of the first deadPingCount pings after aliveAt
-	pingedAt  time.Duration   // of the latest ping, or when it got its first copy
-	roundTrip time.Duration   // of the latest pong
-	isFar     bool
-	isSuspect bool
-	isAwaited bool // an unsettled copy waited for it in this scan
+	mesh.Peer                     // Incarnation is that of the latest proof of life, or zero
+	aliveAt       time.Duration   // of that proof
+	pingTimes     []time.Duration // of the first deadPingCount pings after aliveAt
+	pingedAt      time.Duration   // of the latest ping, or when it got its first copy
+	roundTrip     time.Duration   // of the latest pong
+	heldRoundTrip time.Duration   // the part of roundTrip that a contended mesh explains
+	isFar         bool
+	isSuspect     bool
+	isAwaited     bool // an unsettled copy waited for it in this scan
 
 	copyCount    int
 	usedAt       time.Duration // when it last lost a copy or was a candidate
@@ -84,7 +87,7 @@ func (p *peer) isTrusted(incarnation mesh.Incarnation, now time.Duration) bool {
 	if p.isFar {
 		limit *= farPingFactor
 	}
-	return incarnation != 0 && p.Incarnation == incarnation && now < p.aliveAt+limit && len(p.pingTimes) < deadPingCount
+	return incarnation != 0 && p.Incarnation == incarnation && now < p.aliveAt+limit+p.heldRoundTrip && len(p.pingTimes) < deadPingCount
 }
 
 // recordProofOfLife notes that alive was alive at aliveAt. A new incarnation voids every confirmation of the previous one.
@@ -106,6 +109,21 @@ func (t *copyTable) recordPong(origin mesh.Peer, pingedAt time.Duration) {
 	t.recordProofOfLife(origin, pingedAt)
 	if p := t.peers.Get(origin.ID); p != nil && p.aliveAt == pingedAt {
 		p.roundTrip, p.isFar = t.getNow()-pingedAt, t.isFar(origin.ID)
+		p.heldRoundTrip = min(p.roundTrip, t.getPathDelay(origin.ID))
+	}
+}
+
+// removeEmptiedHolder ends the copies that an earlier incarnation of restarted had confirmed, if asking for them would take seconds.
+func (t *copyTable) removeEmptiedHolder(restarted mesh.Peer, pingedAt time.Duration) {
+	p := t.peers.Get(restarted.ID)
+	if p == nil || p.Peer == restarted || pingedAt <= p.aliveAt || t.getPathDelay(p.ID) == 0 {
+		return
+	}
+	for _, c := range t.copies.All() {
+		if h := c.findHolder(p.ID); h != nil && h.isConfirmed && h.syncedBy != restarted.Incarnation {
+			c.mayHaveOtherSet = true
+			t.loseHolder(c, h, false)
+		}
 	}
 }
 
@@ -155,7 +173,13 @@ func (t *copyTable) pingIfDue(p *peer, now time.Duration) {
 		interval = min(max(link.Timeout, minPingInterval), maxPingInterval)
 	}
 	heldDelay := t.getHeldDelay()
-	if interval = max(interval, heldDelay*3/4); isRouted {
+	switch {
+	case heldDelay > 0 && isRouted && (missedCount > 0 || p.isTrusted(p.Incarnation, now)):
+		interval = idlePingDelay // several pings are in flight, and the next reveals a restart soon
+	case isLinked || t.config.Topology.IsReachable(p.ID):
+		interval = max(interval, heldDelay*3/4)
+	}
+	if isRouted {
 		interval *= farPingFactor
 	}
 	if dueAt := max(p.aliveAt, p.pingedAt) + interval; now < dueAt {
@@ -179,6 +203,15 @@ func (t *copyTable) pingIfDue(p *peer, now time.Duration) {
 // getHeldDelay returns the delay of one hop on a contended mesh, and otherwise 0.
 func (t *copyTable) getHeldDelay() time.Duration {
 	return min(mesh.GetHeldDelay(t.config.Network.GetDroneLinks()), maxHeldDelay)
+}
+
+// getPathDelay bounds the round trip to the drone id on a contended mesh, and is otherwise 0.
+func (t *copyTable) getPathDelay(id mesh.NodeID) time.Duration {
+	heldDelay := t.getHeldDelay()
+	if heldDelay == 0 {
+		return 0
+	}
+	return min(time.Duration(2*max(t.config.Topology.GetPathCost(id), 1)*float64(heldDelay)), maxPathDelay)
 }
 
 func (t *copyTable) sendPing(destination mesh.NodeID) {

@@ -145,6 +145,7 @@ func (s *copyStore) recoverCopies() {
 	for _, key := range slices.Sorted(maps.Keys(unusedPieces)) {
 		s.config.Store.Write(nil, store.Operation{Key: key, Delete: true})
 	}
+	s.hasStartedEmpty = s.copies.Len() == 0
 	s.findOrphans(lostRecords)
 	s.linkRecovered()
 	for _, c := range s.copies.All() {

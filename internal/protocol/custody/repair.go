@@ -170,13 +170,13 @@ func (r *repairer) monitorHolder(c *Copy, h *holder, now time.Duration) {
 	if isStreaming {
 		h.awaitedAt = max(h.awaitedAt, h.outgoing.GetHeardAt())
 	}
-	isUnsynced := h.answeredAt > h.awaitedAt && now-max(h.awaitedAt, h.arrivedAt) > confirmTimeout+2*r.getHeldDelay()
+	isUnsynced := h.answeredAt > h.awaitedAt && now-max(h.awaitedAt, h.arrivedAt) > confirmTimeout+r.getPathDelay(h.ID)
 	switch {
 	case r.orphans.Has(c):
 	case h.isSuspect:
 		c.mayHaveOtherSet = true
 		r.loseHolder(c, h, false)
-	case c.IsComplete() && (isUnsynced || now-h.awaitedAt > busyTimeout):
+	case c.IsComplete() && (isUnsynced || now-h.awaitedAt > busyTimeout+r.getPathDelay(h.ID)):
 		if h.ID == c.assignment.distant {
 			r.suspendOffers(c, h.ID)
 		}
@@ -282,6 +282,15 @@ func (r *repairer) offerInLane(c *Copy, h *holder) {
 	r.sendOffer(c, h, flagQuery)
 }
 
+// selectQueryClass lets a distant holder that has lost its primary ask the successor without the holds of a contended mesh.
+// If that one is lost too, this copy is the last.
+func (r *repairer) selectQueryClass(c *Copy, h *holder, class mesh.Class) mesh.Class {
+	if c.assignment.distant == c.self && c.assignment.partner == 0 && h.answeredAt < h.awaitedAt && r.getHeldDelay() > 0 {
+		return mesh.ClassUrgent
+	}
+	return class
+}
+
 // queryHolder asks h for its state, and schedules the next attempt.
 func (r *repairer) queryHolder(c *Copy, h *holder, now time.Duration) {
 	class := c.getClassToward(h.ID)
@@ -305,7 +314,7 @@ func (r *repairer) queryHolder(c *Copy, h *holder, now time.Duration) {
 		if c.isSurplus() {
 			r.sendAsk(c, now)
 		} else {
-			r.sendState(h.ID, class, c, flagQuery)
+			r.sendState(h.ID, r.selectQueryClass(c, h, class), c, flagQuery)
 		}
 	}
 	h.queryAt = now + max(min((now-h.awaitedAt)/2, queryMaxInterval), r.getConfirmationDelay(c, h))

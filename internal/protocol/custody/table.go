@@ -10,13 +10,14 @@ import (
 // copyTable holds a drone's copies and their holders. It is the state that the parts of a Manager share.
 type copyTable struct {
 	sender
-	owners       [mesh.ProtocolCount]Owner
-	copies       ordered.Map[string, *Copy]
-	unsettled    ordered.Map[string, *Copy] // the copies that each scan advances
-	receipts     ordered.Map[string, []byte]
-	orphans      ordered.Map[*Copy, struct{}]
-	absenceCause absenceCause // causeDamaged if the disk had lost records at start
-	peers        ordered.Map[mesh.NodeID, *peer]
+	owners          [mesh.ProtocolCount]Owner
+	copies          ordered.Map[string, *Copy]
+	unsettled       ordered.Map[string, *Copy] // the copies that each scan advances
+	receipts        ordered.Map[string, []byte]
+	orphans         ordered.Map[*Copy, struct{}]
+	absenceCause    absenceCause // causeDamaged if the disk had lost records at start
+	hasStartedEmpty bool         // the disk had no copy at start
+	peers           ordered.Map[mesh.NodeID, *peer]
 	quotas
 	survey       survey
 	releaseTimes [mesh.ProtocolCount]releaseTime

@@ -27,7 +27,7 @@ func (s *sender) queryDirectory() {
 	if now < s.directory.nextAt || len(links) == 0 {
 		return
 	}
-	s.directory.nextAt = now + directoryQueryInterval
+	s.directory.nextAt = now + max(directoryQueryInterval, s.dispatcher.getRetrySpacing())
 	s.directory.queryCount++
 	drone := links[(s.Self.ID.Index()+s.directory.queryCount)%len(links)].Peer.ID
 	var silent []mesh.NodeID

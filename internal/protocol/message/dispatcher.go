@@ -31,6 +31,7 @@ type dispatcher struct {
 	*port
 	destinations   ordered.Map[mesh.NodeID, *destination]
 	probeBudgets   [2 * probeRankCount]leakyBucket // the second half is for the destinations that isReachable reports
+	retryDebt      leakyBucket                     // see getRetrySpacing
 	isReachable    func(mesh.NodeID) bool
 	onProbeSkipped func()             // is called when the budget denies a probe
 	onProbe        func(first *task)  // is called with each probe of a silent destination

@@ -22,9 +22,11 @@ const (
 	flowReviewInterval, flowDecrease = 250 * time.Millisecond, 0.85
 	// A full window grows by flowIncrease of itself with each receipt, or by a slot after calmDuration without congestion.
 	flowIncrease, calmDuration = 0.125, 5 * time.Second
-	// A channel is congested if frames wait for it longer than maxChannelWait. That limit falls to backlogChannelWait
-	// while the messages' wait rises to backlogWait: a backlog is late anyway, and uploads get only what messages leave.
+	// A channel is congested if frames wait for it longer than maxChannelWait. The mesh also is beyond maxBusyShare, where more
+	// frames only collide, and starve other drones than their senders. Both limits fall to those of a backlog while the
+	// messages' wait rises to backlogWait: a backlog is late anyway, and uploads get only what messages leave.
 	maxChannelWait, backlogChannelWait = 200 * time.Millisecond, 30 * time.Millisecond
+	maxBusyShare, backlogBusyShare     = 0.72, 0.55
 	backlogWait                        = 5 * time.Second
 	// maxWaitingBytes bounds the waiting submissions. One that is dropped is submitted again.
 	maxWaitingBytes = 4 << 20
@@ -50,16 +52,18 @@ func (s *pendingSubmission) getSlotCount() int { return 1 + len(s.item.Body)/slo
 
 // flowWindow is the drone's side.
 type flowWindow struct {
-	waiting      ordered.Map[string, *pendingSubmission] // by item ID, in the order of arrival
-	waitingBytes int
-	admitted     ordered.Map[ID, *admission] // in the order of admission
-	usedCount    int
-	limit        float64
-	slotTime     time.Duration // the smoothed time for which a message holds its slots
-	accessWait   time.Duration // smoothed over the links of the admitted messages' senders
-	congestedAt  time.Duration
-	reviewTimer  timer.Timer
-	admitTimer   timer.Timer
+	waiting       ordered.Map[string, *pendingSubmission] // by item ID, in the order of arrival
+	waitingBytes  int
+	admitted      ordered.Map[ID, *admission] // in the order of admission
+	usedCount     int
+	limit         float64
+	slotTime      time.Duration // the smoothed time for which a message holds its slots
+	accessWait    time.Duration // smoothed over the links of the admitted messages' senders
+	meshSurvey    mesh.Channel
+	meshBusyShare float64
+	congestedAt   time.Duration
+	reviewTimer   timer.Timer
+	admitTimer    timer.Timer
 }
 
 type admission struct {
@@ -187,13 +191,31 @@ func (c *Custodian) releaseSlots(id ID, isDelivered bool) {
 	}
 }
 
+// getLateness rises from 0 to 1 while the first waiting message ages to backlogWait.
+func (f *flowWindow) getLateness(now time.Duration) float64 {
+	for _, first := range f.waiting.All() {
+		return min(float64(now-first.queuedAt)/float64(backlogWait), 1)
+	}
+	return 0
+}
+
 // getWaitLimit returns the wait for the channel that counts as congestion.
 func (f *flowWindow) getWaitLimit(now time.Duration) time.Duration {
-	for _, first := range f.waiting.All() {
-		lateness := min(float64(now-first.queuedAt)/float64(backlogWait), 1)
-		return maxChannelWait - time.Duration(lateness*float64(maxChannelWait-backlogChannelWait))
+	return maxChannelWait - time.Duration(f.getLateness(now)*float64(maxChannelWait-backlogChannelWait))
+}
+
+// sampleMeshLoad updates meshBusyShare from the radio's survey.
+func (c *Custodian) sampleMeshLoad() {
+	f, links := &c.flow, c.network.GetDroneLinks()
+	if len(links) == 0 {
+		f.meshBusyShare = 0
+		return
 	}
-	return maxChannelWait
+	previous := f.meshSurvey
+	f.meshSurvey = c.network.GetChannel(links[0].Peer.ID)
+	if elapsed, busyTime := f.meshSurvey.SampledAt-previous.SampledAt, f.meshSurvey.BusyTime-previous.BusyTime; previous.ID == f.meshSurvey.ID && elapsed > 0 && busyTime >= 0 {
+		f.meshBusyShare += (float64(busyTime)/float64(elapsed) - f.meshBusyShare) * float64(elapsed) / float64(elapsed+flowReviewInterval)
+	}
 }
 
 // getMeshWait returns the median wait of this drone's links, so that one blocked link is no congestion.
@@ -209,7 +231,9 @@ func (c *Custodian) getMeshWait() time.Duration {
 // reviewFlow adapts the window, frees the slots of the messages that no receipt is expected for, and reports long waits.
 func (c *Custodian) reviewFlow() {
 	f, now := &c.flow, c.Clock.Now()
-	if max(c.getMeshWait(), f.accessWait) > f.getWaitLimit(now) {
+	c.sampleMeshLoad()
+	busyLimit := maxBusyShare - f.getLateness(now)*(maxBusyShare-backlogBusyShare)
+	if max(c.getMeshWait(), f.accessWait) > f.getWaitLimit(now) || f.meshBusyShare > busyLimit {
 		c.Counters["message_flow_decreases"]++
 		f.limit, f.congestedAt = max(min(f.limit, max(float64(f.usedCount), idleFlowWindow))*flowDecrease, minFlowWindow), now
 	} else if unusedLimit := max(4*float64(f.usedCount), idleFlowWindow); f.limit > unusedLimit {

@@ -13,6 +13,8 @@ const (
 	// minProbeInterval, so that absent recipients leave most of the retry budget to present ones.
 	droneProbeSpacing = 50 * time.Millisecond
 	maxProbedStreams  = 16
+	// retryBurstCount retries need not keep dispatcher.getRetrySpacing.
+	retryBurstCount = 2
 )
 
 // The ranks of silent destinations, by their most pressing task.
@@ -53,9 +55,25 @@ func (t *destination) awaitReply() {
 	}
 }
 
+// getRetrySpacing returns the mean interval of a node's unanswered ordinary retries on a contended channel, and otherwise 0.
+// The node's retry budget alone would let them fill a mesh on which every datagram is late.
+func (d *dispatcher) getRetrySpacing() time.Duration {
+	if delay := d.getPath().heldDelay; delay == 0 || d.Self.ID.IsDrone() {
+		return delay
+	}
+	return senderTimeoutCount * d.getFeedbackTimeout(false)
+}
+
 // takeRetryToken reports whether the node's retry budget allows a retry now. A reply returns the token.
 func (t *destination) takeRetryToken(isUrgent bool) bool {
+	now, spacing := t.Clock.Now(), t.getRetrySpacing()
+	if !isUrgent && t.retryDebt.addWork(now, 0) > retryBurstCount*spacing {
+		return false
+	}
 	isTaken := t.TryRetry(selectClass(isUrgent))
+	if isTaken && !isUrgent {
+		t.retryDebt.addWork(now, spacing)
+	}
 	t.isRetried = t.isRetried || isTaken
 	return isTaken
 }
@@ -136,6 +154,7 @@ func (d *dispatcher) recordAnswer(id mesh.NodeID) {
 	if target := d.destinations.Get(id); target != nil {
 		if target.isRetried {
 			d.RecordSuccess(true)
+			d.retryDebt.level = max(d.retryDebt.level-d.getRetrySpacing(), 0)
 		}
 		target.answerExpiresAt = d.Clock.Now() + 2*maxRetryInterval
 		target.endSilence()
