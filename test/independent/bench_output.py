@@ -36,6 +36,7 @@ def load_bench_output(evidence, directories):
     duration_s = float(re.search(r"^duration_s: (\S+)", scenario, re.MULTILINE)[1])
     evidence.standard_job_budget = PEAK_JOBS_PER_DRONE_SECOND * duration_s * sum(len(host["drones"] or ()) for host in hosts)
     evidence.has_audit, evidence.has_leases = True, "disable_leases: true" not in scenario
+    evidence.has_wifi = bool(re.search(r"^ +wifi:\n +profile: \w", scenario, re.MULTILINE))
     for event in read_lines(find_files("history/*.jsonl")):
         evidence.add_event(event)
     for record in read_lines(find_files("audit/*.jsonl")):

@@ -15,6 +15,11 @@ from transcript import TRANSCRIPT_DIRECTORY_NAME, load_transcript
 
 MAX_LISTED_VIOLATIONS = 5
 EXIT_STATUSES = {"PASS": 0, "FAIL": 1, "INVALID": 3}
+# A busy host can break these rules, which limit a time or need spare processor time.
+TIMING_RULES = {
+    "P1-takeover", "P4-admission", "P4-deadline", "P4-decision", "P4-overdue", "P4-refusal-time", "P5-latency",
+    "api-preview", "lease-valid", "recorder-lag", "repair-time",
+}
 
 
 def check_directories(directories):
@@ -53,11 +58,16 @@ def print_rules(evidence: Evidence) -> None:
 def main():
     parser = argparse.ArgumentParser(description=__doc__, epilog="Exit status: 0 if all rules hold, 1 after a violation, 2 for unreadable input, 3 if they hold but the recorder lagged.")
     parser.add_argument("directories", metavar="DIR", nargs="+", type=pathlib.Path, help="output of `swarmnet bench` (one per host) or of `record`")
+    parser.add_argument("--safety", action="store_true", help="ignore the rules that limit a time")
+    options = parser.parse_args()
     gc.disable()  # The index has millions of objects and no cycles.
     try:
-        evidence, figures = check_directories(parser.parse_args().directories)
+        evidence, figures = check_directories(options.directories)
     except (OSError, ValueError, KeyError) as error:
         parser.exit(2, f"cannot read the record: {type(error).__name__}: {error}\n")
+    for rule in TIMING_RULES if options.safety else ():
+        evidence.subject_counts.pop(rule, None)
+        evidence.violations.pop(rule, None)
     print_rules(evidence)
     for section, values in figures.items():
         print(section, json.dumps(values))

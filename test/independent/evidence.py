@@ -63,10 +63,11 @@ class Evidence:
 
     def __init__(self):
         self.jobs, self.messages, self.deliveries, self.faults = {}, {}, [], []
+        self.repeats = []  # the deliveries that repeat a mayday beside the list; message_id is that of the mayday
         self.rejected_count = 0
         self.outages = collections.defaultdict(list)  # by handheld or drone
         self.executions = collections.defaultdict(list)  # audit records of leases and executions, by drone
-        self.has_audit, self.has_leases = False, True
+        self.has_audit, self.has_leases, self.has_wifi = False, True, False
         self.audit_lost_until = {}  # by drone whose machine was replaced
         self.clock_error = 0  # between two processes
         self.max_recorder_lag = 0
@@ -83,7 +84,9 @@ class Evidence:
     def add_event(self, event):
         """Adds a history event. Those of one handheld must come in the order of their occurrence."""
         kind = event["event"]
-        if kind == "message_delivered":
+        if kind == "message_delivered" and "repeat_of" in event:
+            self.repeats.append(Delivery(event["time_us"], event["handheld"], event["repeat_of"], event["sender"], event["digest"], None, False))
+        elif kind == "message_delivered":
             self.deliveries.append(Delivery(event["time_us"], event["handheld"], event["message"], event["sender"], event["digest"], event.get("flag"), event.get("was_early", False)))
         elif kind == "message_submitted":
             self._add_item(self.messages, Message(event, len(self.messages)))

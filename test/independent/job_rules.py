@@ -12,7 +12,7 @@ MIN_SILENCE, MAX_SILENCE = 58 * SECOND, 62 * SECOND  # the 60 s of coverage afte
 LONG_DEADLINE = 3_200_000  # above it, an admitted upload may outlast REFUSAL_LIMIT
 STANDARD_BYTES, STANDARD_LATENCY = 400_000, 3 * SECOND
 STABLE_AGE = 10 * SECOND
-MAX_GRANTED_LEASE_NS, MAX_TAKEOVER_LEASE_NS = 400_000_000, 2_000_000_000
+MAX_GRANTED_LEASE_NS, MAX_WIFI_LEASE_NS, MAX_TAKEOVER_LEASE_NS = 400_000_000, 1_250_000_000, 2_000_000_000
 AUDIT_DELAY_NS = 100_000_000  # from a drone's reading of its clock to the audit record's timestamp
 PIECE_ROUNDING = 3  # of the recorded times of a piece of work
 MIN_SAMPLE_COUNT = 100
@@ -190,7 +190,7 @@ def check_executions(evidence: Evidence, drone: str, records: list[dict]) -> Non
         elif record["event"] == "started":
             lease_ns = record.get("lease_remaining_ns", 0)
             takeover_age_ns = 1000 * (record["time_us"] - takeover_times.get(item, -NEVER))
-            limit_ns = max(MAX_GRANTED_LEASE_NS, MAX_TAKEOVER_LEASE_NS - max(0, takeover_age_ns - AUDIT_DELAY_NS))
+            limit_ns = max(MAX_WIFI_LEASE_NS if evidence.has_wifi else MAX_GRANTED_LEASE_NS, MAX_TAKEOVER_LEASE_NS - max(0, takeover_age_ns - AUDIT_DELAY_NS))
             evidence.require("lease-valid", 0 < lease_ns <= limit_ns, "%s started %s with a lease of %d ns", drone, item, lease_ns)
             evidence.require("lease-token", (item, token) not in fenced, "%s started %s under the fenced token %s", drone, item, token)
             evidence.require("one-job-at-a-time", item not in start_tokens, "%s started %s while it ran it", drone, item)

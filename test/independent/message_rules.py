@@ -8,6 +8,10 @@ MIN_BLOCKED_TIME = 29 * SECOND  # the 30 s after which a message is `early`
 def check_messages(evidence):
     check_inboxes(evidence)
     check_streams(evidence)
+    for repeat in evidence.repeats:
+        mayday = evidence.messages.get(repeat.message_id)
+        is_addressed = mayday and mayday.origin == repeat.sender and repeat.recipient in mayday.recipients
+        evidence.require("no-invention", is_addressed, "%s got a repeat of %s, which %s did not send to it", repeat.recipient, repeat.message_id, repeat.sender)
 
 
 def check_inboxes(evidence):

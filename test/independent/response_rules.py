@@ -141,7 +141,8 @@ def check_stored_prefixes(evidence: Evidence, requests: list[dict], responses: E
             previous_by_stream[request["handheld"], recipient] = request
             for response in responses[previous["key"]] if previous else ():
                 if response["started_us"] >= stored_at and not evidence.was_down(request["handheld"], previous["time_us"], response["time_us"]):
-                    is_safe = response["body"]["state"] != "queued" or recipient not in response["body"]["undelivered"]
+                    earlier = evidence.messages.get(response["body"]["id"])  # its receipt may be slower than the successor's
+                    is_safe = response["body"]["state"] != "queued" or recipient not in response["body"]["undelivered"] or earlier.get_delivery_time(recipient) <= stored_at
                     evidence.require("P3-acknowledged-prefix", is_safe, "%s was stored while the earlier %s was queued", request["key"], previous["key"])
 
 

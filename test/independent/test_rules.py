@@ -65,6 +65,7 @@ class BenchRecord(Record):
     def __init__(self):
         super().__init__()
         self.host, self.report = {"index": 0, "host_count": 1, "complete": True, "clock_error_us": 0, "drones": ["d0", "d1", "d2"]}, None
+        self.scenario = f"duration_s: {JOB_COUNT}\n"
         for index in range(JOB_COUNT):
             job, time = f"j{index}", index * SECOND
             self.add_line(event="job_submitted", handheld="h0", time_us=time, job=job, size_bytes=400_000, deadline_ms=3000)
@@ -123,6 +124,10 @@ class BenchRecord(Record):
         if not has_copies:
             self.lines = [line for line in self.lines if line.get("item") != message]
 
+    def grant_wifi_lease(self, lease_ns: int) -> None:
+        self.scenario += "radio:\n    wifi:\n        profile: europe\n"
+        self.edit_line("started", "j0", lease_remaining_ns=lease_ns)
+
     def kill_custodian(self, repaired_at):
         self.add_line(event="fault", kind="kill", time_us=5 * SECOND, drones=["d1"])
         self.add_line(event="synced", drone="d2", item="m2", time_us=repaired_at)
@@ -131,7 +136,7 @@ class BenchRecord(Record):
         write_lines(directory / "history/all.jsonl", [line for line in self.lines if "drone" not in line])
         write_lines(directory / "audit/all.jsonl", sorted((line for line in self.lines if "drone" in line), key=lambda line: line["time_us"]))
         write_lines(directory / "run/hosts/host.json", [self.host])
-        (directory / "run/scenario.yaml").write_text(f"duration_s: {JOB_COUNT}\n")
+        (directory / "run/scenario.yaml").write_text(self.scenario)
         if self.report:
             write_lines(directory / "report.json", [self.report])
 
@@ -233,6 +238,9 @@ BENCH_VIOLATIONS = [
     ("unique-id", lambda r: r.repeat_line("job_submitted", "j0")),
     ("no-invention", lambda r: r.remove_line("job_submitted", "j0")),
     ("no-invention", lambda r: r.repeat_line("message_delivered", "m0", message="m9")),
+    ("no-invention", lambda r: r.repeat_line("message_delivered", "m0", message="m9", repeat_of="m8")),
+    ("no-invention", lambda r: r.repeat_line("message_delivered", "m0", message="m9", repeat_of="m0", handheld="h2")),
+    ("lease-valid", lambda r: r.grant_wifi_lease(1_250_000_001)),
     ("two-drones", lambda r: r.edit_line("job_accepted", "j0", drones=["d0", "d0"])),
     ("two-drones", lambda r: r.edit_line("message_acknowledged", "m0", drones=["d0"])),
     ("synced-before-acknowledgement", lambda r: r.edit_line("synced", "j0", "d1", time_us=200 * MILLISECOND + 1)),
@@ -296,6 +304,8 @@ BENCH_VIOLATIONS = [
 ]
 
 PERMITTED_BENCH_EDITS = [
+    lambda r: r.repeat_line("message_delivered", "m0", message="m9", repeat_of="m0"),
+    lambda r: r.grant_wifi_lease(1_250_000_000),
     lambda r: r.reject_message("m1", has_copies=False),
     lambda r: (r.edit_line("started", "j0", token="1.0.d1"), r.edit_line("stopped", "j0", part="2/2"), r.repeat_line("stopped", "j0", drone="d1", part="1/2")),
     lambda r: setattr(r, "report", create_report(400)),
@@ -312,6 +322,7 @@ PERMITTED_BENCH_EDITS = [
 ]
 
 PERMITTED_TRANSCRIPT_EDITS = [
+    lambda r: (r.read_message("key2", 13, state="stored", drones=["d0", "d1"]), r.read_message("key1", 15)),  # h1 has had key1 since 11
     lambda r: None,
     lambda r: r.read_message("key1", 15, "wait=200ms&until=stored", state="stored", drones=["d0", "d1"]),
     lambda r: (r.read_message("key2", 5, state="stored", drones=["d0", "d1"]), r.read_message("key1", 15, undelivered=[])),
@@ -422,6 +433,16 @@ class RuleTest(unittest.TestCase):
                 record.edit_line("conflict", status=status)
                 record.write_files(pathlib.Path(directory))
                 checked = subprocess.run([sys.executable, "-B", pathlib.Path(__file__).with_name("check"), directory], capture_output=True, check=False)
+                self.assertEqual(checked.returncode, expected)
+
+    def test_safety_check_ignores_only_time_limits(self) -> None:
+        for is_correct, flags, expected in ((True, [], 1), (True, ["--safety"], 0), (False, ["--safety"], 1)):
+            with self.subTest(is_correct=is_correct, flags=flags), tempfile.TemporaryDirectory() as directory:
+                record = BenchRecord()
+                record.kill_custodian(10 * SECOND + 1)
+                record.edit_line("job_finished", "j0", correct=is_correct)
+                record.write_files(pathlib.Path(directory))
+                checked = subprocess.run([sys.executable, "-B", pathlib.Path(__file__).with_name("check"), *flags, directory], capture_output=True, check=False)
                 self.assertEqual(checked.returncode, expected)
 
     def test_every_rule_has_a_doctored_record(self):
