@@ -43,6 +43,13 @@ func TestLightLoadFinishesOnEachWiFiProfile(t *testing.T) {
 		assert.GreaterOrEqual(t, len(result.Air.Channels), 4, "%s: the mesh, and at least three access channels", profile)
 		channel := result.Air.Channels[slices.IndexFunc(result.Air.Channels, func(c report.AirChannel) bool { return len(c.Drones) == 4 })] // the mesh
 		assert.InDelta(t, float64(channel.Airtime), float64(channel.MeanBusyFraction), float64(channel.Airtime/3), "%s: the drones hear almost every frame", profile)
+		var airtime, busyFraction report.Figure // summed, because an access channel may carry only a few frames
+		for _, other := range result.Air.Channels {
+			if other.Channel != channel.Channel {
+				airtime, busyFraction = airtime+other.Airtime, busyFraction+other.MeanBusyFraction
+			}
+		}
+		assert.InDelta(t, float64(airtime), float64(busyFraction), float64(airtime/3), "%s: the other channels", profile)
 		assert.Greater(t, result.Air.FramesPerMessage, report.Figure(4), profile)
 	}
 }
