@@ -13,6 +13,9 @@ const (
 	thirdCallInterval = time.Second
 	// bulkBusyMargin is the busy share by which the third channel must exceed the mesh channel before bulk returns there.
 	bulkBusyMargin = 0.25
+	// Above crowdedBusyShare, other senders leave a link whose mesh signal is below minCrowdedSignalDBm only the narrow rates, which disturb them
+	// most. The mesh radio has more power and fewer senders at once. See journal/copy-slots.md.
+	crowdedBusyShare, minCrowdedSignalDBm = 0.45, -67
 	// Batches take the third radio while the mesh channel is busier than minSpillShare and than the third, and the third is
 	// less busy than maxSpillShare, which leaves room for bulk. Each link adds a random margin, so they move one by one.
 	minSpillShare, maxSpillShare, maxBatchMargin = 0.2, 0.45, 0.2
@@ -86,7 +89,9 @@ func (b *burstTransport) selectBatchRadio() lane {
 }
 
 func (b *burstTransport) selectBulkLane() lane {
-	if b.prefersThird(bulkBusyMargin) {
+	signalDBm := b.meter.signalDBm
+	isTooWeak := signalDBm != 0 && signalDBm < minCrowdedSignalDBm && b.local.thirdContention.busyShare > crowdedBusyShare
+	if b.prefersThird(bulkBusyMargin) && !isTooWeak {
 		return laneThirdBulk
 	}
 	return laneBulk

@@ -99,6 +99,22 @@ func TestBatchesTakeTheThirdRadioOnlyWhileItHasRoom(t *testing.T) {
 	}
 }
 
+func TestWeakLinkLeavesACrowdedThirdChannel(t *testing.T) {
+	f, air := newThirdRadioFixture(t)
+	for _, c := range []struct {
+		signalDBm, busyShare float64
+		unused               radio.Role
+	}{{-73, 0.3, radio.RoleMesh}, {-73, 0.6, radio.RoleThird}, {-65, 0.6, radio.RoleMesh}} {
+		air.signalDBm, f.otherBusyShare, f.thirdBusyShare = c.signalDBm, c.busyShare, c.busyShare
+		for range 20 {
+			f.run(200 * millisecond)
+			air.bulkCounts = [radio.RoleCount]int{}
+			f.measureUpload(d(0), d(1), 60_000)
+		}
+		assert.Zero(t, air.bulkCounts[c.unused], "%+v", c)
+	}
+}
+
 func TestRateOfAnUnusedSharedLinkFollowsItsSignal(t *testing.T) {
 	f, air := newThirdRadioFixture(t)
 	for signalDBm, mbit := range map[float64]float64{-50: 260, -73: 143, -83: 26} {
