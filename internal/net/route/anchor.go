@@ -47,9 +47,14 @@ func (d *droneRole) locateHandheld(n *neighbor, preferred preferences, now time.
 		motion = d.neighbors.locator.getMotion(now)
 	}
 	n.isAnchor = anchor == d.routes.self
+	previous := d.directory.getLocation(n.id).getAnchor()
 	d.directory.observeLocation(n.id, location{time: toLocationTime(now), cell: newCell(motion.Position), anchor: uint16(anchor), epoch: n.epoch, hasPosition: motion.Valid})
 	if known := d.directory.getRecord(n.id); known != nil {
 		known.preferred = preferred
+		// The former anchor forwards only once it knows. On a shared channel the handheld names it; see reportArrival.
+		if n.isAnchor && !d.neighbors.isShared && known.getAnchor() != previous && d.routes.isReachable(previous) {
+			d.directory.sendRecord(previous, n.id, mesh.ClassControl)
+		}
 		if n.isAnchor && n.motion.Valid && known.hasMoved() {
 			d.directory.queueNews(n.id, known, 0)
 		}

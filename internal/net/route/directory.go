@@ -68,7 +68,7 @@ func (d *directory) start(config Config, neighbors *neighborTable, forwarder *fo
 		ring:      ring{drones: []mesh.NodeID{routes.self}, changeTime: now, vicinityCount: cmp.Or(int(config.Tuning.VicinityDrones), defaultVicinityCount)},
 		news:      news{random: rand.New(rand.NewPCG(environment.Random.Uint64(), 0))},
 		registrar: registrar{sendTime: now, nextRefreshTime: now + minRefreshPeriod},
-		lookups:   lookups{noticeLimiter: rate.NewLimiter(rate.Every(noticeInterval), noticeBurst)},
+		lookups:   lookups{checkLimiter: rate.NewLimiter(rate.Every(checkInterval), checkBurst), noticeLimiter: rate.NewLimiter(rate.Every(noticeInterval), noticeBurst)},
 	}
 	forwarder.Handle(protocolDirectory, d.handleDatagram)
 }

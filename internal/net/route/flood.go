@@ -47,8 +47,10 @@ func newFlooder(forwarder *forwarder) *flooder {
 	return f
 }
 
-func (f *flooder) takeToken(limiter *rate.Limiter) bool {
-	return limiter.AllowN(time.Unix(0, int64(f.forwarder.environment.Clock.Now())), 1)
+func toLimiterTime(now time.Duration) time.Time { return time.Unix(0, int64(now)) }
+
+func takeToken(limiter *rate.Limiter, now time.Duration) bool {
+	return limiter.AllowN(toLimiterTime(now), 1)
 }
 
 // enqueueFlood sends data to the neighboring drones but excluded.
@@ -65,7 +67,7 @@ func (f *flooder) enqueueFlood(excluded *link.Neighbor, class mesh.Class, data [
 // hop by hop, so receivers trust the drones on the path for its origin. FloodDrones returns false if there is no
 // link, payload exceeds MaxFloodBytes or the rate limit is reached.
 func (f *flooder) FloodDrones(protocol mesh.Protocol, class mesh.Class, payload []byte) bool {
-	if len(payload) > MaxFloodBytes || len(f.forwarder.neighbors.layer.GetNeighbors()) == 0 || !f.takeToken(f.originLimiter) {
+	if len(payload) > MaxFloodBytes || len(f.forwarder.neighbors.layer.GetNeighbors()) == 0 || !takeToken(f.originLimiter, f.forwarder.environment.Clock.Now()) {
 		f.forwarder.countEvent("route_floods_refused")
 		return false
 	}
@@ -85,7 +87,7 @@ func (f *flooder) handleFlood(from *link.Neighbor, class mesh.Class, data []byte
 	if key.origin.ID == self || f.seen.Has(key) || !f.forwarder.sealer.keyring.IsMember(key.origin.ID) {
 		return
 	}
-	if !f.takeToken(f.relayLimiters[class]) {
+	if !takeToken(f.relayLimiters[class], f.forwarder.environment.Clock.Now()) {
 		f.forwarder.countEvent("route_dropped_flood_rate")
 		return
 	}

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -18,8 +19,11 @@ const (
 	minLookupInterval, maxLookupInterval = 500 * time.Millisecond, 30 * time.Second
 	// lookupLifetime is how long lookups continue after the last need. It exceeds the retry intervals of the upper layers.
 	lookupLifetime = 2 * time.Minute
-	// A drone sends maxLookupCount datagrams in one review. Once both drones have answered, it repeats one lookup per repeatInterval.
-	maxLookupCount, repeatInterval = 16, 2 * time.Second
+	// A drone sends maxLookupCount datagrams in one review.
+	maxLookupCount = 16
+	// A check is a lookup that will probably bring nothing new, because both drones have answered or because news covers the anchor.
+	// A drone sends one per checkInterval after a burst of checkBurst, so a partition that cuts off many handhelds costs no more.
+	checkInterval, checkBurst = 2 * time.Second, 8
 	// A drone tells one origin per noticeInterval of an unreachable handheld, after a burst of noticeBurst.
 	noticeInterval, noticeBurst = 100 * time.Millisecond, 20
 	// maxWatchedCount bounds a drone's lookups, and the handhelds that are watched at it. maxWatcherCount bounds the watchers of one.
@@ -39,10 +43,9 @@ func (l *lookup) isConfirmed() bool { return l != nil && !slices.Contains(l.hasA
 
 // lookups holds both sides of the lookups.
 type lookups struct {
-	open           ordered.Map[mesh.NodeID, *lookup]
-	nextRepeatTime time.Duration
-	watchers       ordered.Map[mesh.NodeID, []mesh.NodeID] // drones, by handheld
-	noticeLimiter  *rate.Limiter
+	open                        ordered.Map[mesh.NodeID, *lookup]
+	watchers                    ordered.Map[mesh.NodeID, []mesh.NodeID] // drones, by handheld
+	checkLimiter, noticeLimiter *rate.Limiter
 }
 
 // locate returns the location of id, and starts or prolongs a lookup unless that is usable. mayBeReachable is false only on
@@ -65,24 +68,29 @@ func (d *directory) locate(id mesh.NodeID) (known location, mayBeReachable bool)
 
 func (d *directory) sendLookups(now time.Duration) {
 	var all batches
-	var oldest mesh.NodeID // of the confirmed lookups that are due
+	var checks []mesh.NodeID
 	open := &d.lookups.open
 	for id, current := range open.All() {
-		switch isRelocated := current.replicas != (replicas{}) && current.replicas != d.ring.getReplicas(id); {
-		case d.isUsable(d.getLocation(id)) || now-current.needTime > lookupLifetime:
+		known, isRelocated := d.getLocation(id), current.replicas != (replicas{}) && current.replicas != d.ring.getReplicas(id)
+		switch {
+		case d.isUsable(known) || now-current.needTime > lookupLifetime:
 			open.Delete(id)
 		case now-current.sendTime < minLookupInterval || !isRelocated && now-current.sendTime < current.interval:
-		case current.isConfirmed() && !isRelocated:
-			if oldest == 0 || current.sendTime < open.Get(oldest).sendTime {
-				oldest = id
-			}
+		case current.isConfirmed() && !isRelocated || known.anchor != 0 && d.ring.isInVicinity(known.getAnchor()):
+			checks = append(checks, id)
 		case len(all) < maxLookupCount:
 			d.addLookup(&all, id, now)
 		}
 	}
-	if oldest != 0 && now >= d.lookups.nextRepeatTime {
-		d.lookups.nextRepeatTime = now + repeatInterval
-		d.addLookup(&all, oldest, now)
+	if d.lookups.checkLimiter.TokensAt(toLimiterTime(now)) < 1 {
+		checks = nil
+	}
+	slices.SortStableFunc(checks, func(a, b mesh.NodeID) int { // first lookups precede repeated ones
+		x, y := open.Get(a), open.Get(b)
+		return cmp.Or(cmp.Compare(min(x.interval, 2*minLookupInterval), min(y.interval, 2*minLookupInterval)), cmp.Compare(x.sendTime, y.sendTime))
+	})
+	for ; len(checks) > 0 && takeToken(d.lookups.checkLimiter, now); checks = checks[1:] {
+		d.addLookup(&all, checks[0], now)
 	}
 	d.sendBatches(all, "route_lookups")
 }
@@ -173,7 +181,7 @@ func (d *directory) reportUnreachable(e *envelope) {
 	if !drone.IsDrone() {
 		drone = e.originLocation.getAnchor()
 	}
-	if drone != 0 && drone != d.routes.self && d.lookups.noticeLimiter.AllowN(time.Unix(0, int64(d.environment.Clock.Now())), 1) {
+	if drone != 0 && drone != d.routes.self && takeToken(d.lookups.noticeLimiter, d.environment.Clock.Now()) {
 		d.environment.Counters["route_unreachable_notices"]++
 		d.sendDatagram(drone, mesh.ClassControl, d.appendRecord(wire.Buffer{kindUnreachable}, e.destination, d.environment.Clock.Now()))
 	}

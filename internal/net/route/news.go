@@ -84,7 +84,7 @@ func (d *directory) sendNews(now time.Duration) {
 	if len(n.queue) == 0 || len(drones) == 0 {
 		return
 	}
-	if len(n.queue)*typicalRecordBytes < mesh.PacketPayloadBytes && now-n.sendTime < newsInterval && (!n.changesReachability || drones[0].link.GetChannel().ID != 0) {
+	if len(n.queue)*typicalRecordBytes < mesh.PacketPayloadBytes && now-n.sendTime < newsInterval && (!n.changesReachability || d.neighbors.isShared) {
 		return
 	}
 	limit := d.getBudgetBytes(min(now-n.sendTime, newsInterval))
