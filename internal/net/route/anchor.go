@@ -48,7 +48,7 @@ func (d *droneRole) locateHandheld(n *neighbor, preferred preferences, now time.
 	}
 	n.isAnchor = anchor == d.routes.self
 	previous := d.directory.getLocation(n.id).getAnchor()
-	d.directory.observeLocation(n.id, location{time: toLocationTime(now), cell: newCell(motion.Position), anchor: uint16(anchor), epoch: n.epoch, hasPosition: motion.Valid})
+	d.directory.observeLocation(n.id, location{time: toLocationTime(now), cell: newCell(motion.Position), anchor: uint16(anchor), epoch: n.epoch, isStandIn: uint16(anchor) != preferred[0], hasPosition: motion.Valid})
 	if known := d.directory.getRecord(n.id); known != nil {
 		known.preferred = preferred
 		// The former anchor forwards only once it knows. On a shared channel the handheld names it; see reportArrival.

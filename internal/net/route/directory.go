@@ -125,6 +125,7 @@ func (d *directory) observeLocation(id mesh.NodeID, observed location) (isOutdat
 		return isDifferent && d.canCorrect(observed, known.location)
 	}
 	previous := known.location
+	known.isStandIn = observed.isStandIn
 	known.time, known.anchor, known.epoch, known.isAbsent = max(known.time, observed.time), observed.anchor, observed.epoch, observed.isAbsent
 	known.isNews = known.isNews || isDifferent
 	if isDifferent && known.getAnchor() == d.routes.self {
@@ -139,6 +140,10 @@ func (d *directory) observeLocation(id mesh.NodeID, observed location) (isOutdat
 func (d *directory) isSuperseded(known, observed location) bool {
 	if lead := observed.getEpochLead(known); lead != 0 {
 		return lead > 0
+	}
+	// Both may come from one beacon, so their ages do not order them, and the stand-in may soon lose the handheld.
+	if observed.isStandIn != known.isStandIn && observed.anchor != known.anchor && observed.epoch == known.epoch && observed.hasSimilarAge(known) && d.isUsable(known) && d.isUsable(observed) {
+		return known.isStandIn
 	}
 	return observed.time > known.time || observed.time+maxRoundTripAge >= known.time && !d.isUsable(known) && d.isUsable(observed)
 }
@@ -230,7 +235,7 @@ func (d *directory) readRecords(reader *wire.Reader, kind byte, origin mesh.Node
 		case kind == kindRecords:
 			d.recordAnswer(id, origin)
 		case kind == kindUnreachable:
-			d.locate(id)
+			d.recordFailure(id)
 		case kind == kindNews:
 			d.handleNews(id, origin, isOutdated)
 		case isOutdated:

@@ -44,6 +44,19 @@ func TestSimultaneousObservationsDoNotCorrectEachOther(t *testing.T) {
 	require.True(t, d.observeLocation(id, location{anchor: 3, time: -2 * maxRoundTripAge}))
 }
 
+func TestNamedAnchorSupersedesAStandInOnlyWhileItIsReachable(t *testing.T) {
+	r := newOfflineRouter(t, mesh.DroneID(0))
+	fillTables(t, r)
+	r.drone.routes.routes[mesh.DroneID(2)].via = r.getNeighbor(mesh.DroneID(2))
+	id, d := mesh.HandheldID(0), &r.drone.directory
+	standIn, named := location{anchor: uint16(mesh.DroneID(0)), time: 10, isStandIn: true}, d.getLocation(id)
+	require.True(t, d.isSuperseded(standIn, named))
+	require.False(t, d.isSuperseded(named, standIn))
+	named.anchor = uint16(mesh.DroneID(1))
+	require.True(t, d.isSuperseded(named, standIn))
+	require.False(t, d.isSuperseded(standIn, named))
+}
+
 func TestEpochOrdersRecordsThatWereDelayed(t *testing.T) {
 	const delay = 50 // in locationTimeUnit
 	for name, test := range map[string]struct {

@@ -159,7 +159,7 @@ func (f *forwarder) originateDatagram(destination mesh.NodeID, protocol mesh.Pro
 	if selected.next == nil {
 		f.countEvent("route_dropped_no_route")
 		if f.directory != nil {
-			f.directory.locate(destination)
+			f.directory.recordFailure(destination)
 		}
 		return false
 	}

@@ -45,6 +45,7 @@ type location struct {
 	anchor      uint16 // ID of the drone to which its datagrams go; zero if the handheld is unknown
 	epoch       uint16 // see epochCounter
 	hasPosition bool
+	isStandIn   bool // the handheld names another drone, which the anchor could not reach
 	isAbsent    bool // the anchor has lost the handheld
 }
 
@@ -56,6 +57,7 @@ func (l location) getAnchor() mesh.NodeID { return mesh.NodeID(l.anchor) }
 const (
 	flagAbsent = 1 << iota
 	flagPosition
+	flagStandIn
 	locationFlagCount = iota
 )
 
@@ -68,6 +70,9 @@ func appendLocation(buffer wire.Buffer, l location, now time.Duration) wire.Buff
 	field := int(min(max(toLocationTime(now)-l.time, 0), maxLocationAge)) << locationFlagCount
 	if l.isAbsent {
 		field |= flagAbsent
+	}
+	if l.isStandIn {
+		field |= flagStandIn
 	}
 	buffer = appendEpoch(buffer, l.epoch)
 	if !l.hasPosition {
@@ -84,17 +89,21 @@ func readLocation(reader *wire.Reader, now time.Duration) location {
 	l.epoch = readEpoch(reader)
 	field := reader.Size()
 	l.time = toLocationTime(now) - int32(min(field>>locationFlagCount, maxLocationAge)) - 1
-	l.isAbsent, l.hasPosition = field&flagAbsent != 0, field&flagPosition != 0
+	l.isAbsent, l.hasPosition, l.isStandIn = field&flagAbsent != 0, field&flagPosition != 0, field&flagStandIn != 0
 	if l.hasPosition {
 		l.cell = cell{int16(reader.Int()), int16(reader.Int())}
 	}
 	return l
 }
 
+func (l location) hasSimilarAge(other location) bool {
+	return max(l.time-other.time, other.time-l.time) <= maxAgeError
+}
+
 // getEpochLead returns by how many epochs l follows other, or 0 if the epochs do not order them.
 func (l location) getEpochLead(other location) int {
 	lead := int(int16(l.epoch - other.epoch))
-	if max(lead, -lead) > maxEpochLead || max(l.time-other.time, other.time-l.time) > maxAgeError {
+	if max(lead, -lead) > maxEpochLead || !l.hasSimilarAge(other) {
 		return 0
 	}
 	return lead

@@ -21,8 +21,9 @@ const (
 	lookupLifetime = 2 * time.Minute
 	// A drone sends maxLookupCount datagrams in one review.
 	maxLookupCount = 16
-	// A check is a lookup that will probably bring nothing new, because both drones have answered or because news covers the anchor.
-	// A drone sends one per checkInterval after a burst of checkBurst, so a partition that cuts off many handhelds costs no more.
+	// A check is a lookup that will probably bring nothing new, because both drones have answered, because news covers the
+	// anchor, or because no datagram for an unknown handheld has failed.
+	// A drone sends one per checkInterval after a burst of checkBurst, so neither a partition nor late replies multiply them.
 	checkInterval, checkBurst = 2 * time.Second, 8
 	// A drone tells one origin per noticeInterval of an unreachable handheld, after a burst of noticeBurst.
 	noticeInterval, noticeBurst = 100 * time.Millisecond, 20
@@ -33,6 +34,7 @@ const (
 // lookup is a handheld that this drone needs and cannot reach.
 type lookup struct {
 	replicas           replicas // that were asked
+	hasFailed          bool     // a datagram has found no usable record
 	hasAnswered        [replicaCount]bool
 	needTime, sendTime time.Duration
 	interval           time.Duration
@@ -66,6 +68,14 @@ func (d *directory) locate(id mesh.NodeID) (known location, mayBeReachable bool)
 	return known, known.anchor == 0 && !current.isConfirmed()
 }
 
+// recordFailure starts a lookup for a handheld that a datagram has not reached.
+func (d *directory) recordFailure(id mesh.NodeID) {
+	d.locate(id)
+	if current := d.lookups.open.Get(id); current != nil {
+		current.hasFailed = true
+	}
+}
+
 func (d *directory) sendLookups(now time.Duration) {
 	var all batches
 	var checks []mesh.NodeID
@@ -76,7 +86,7 @@ func (d *directory) sendLookups(now time.Duration) {
 		case d.isUsable(known) || now-current.needTime > lookupLifetime:
 			open.Delete(id)
 		case now-current.sendTime < minLookupInterval || !isRelocated && now-current.sendTime < current.interval:
-		case current.isConfirmed() && !isRelocated || known.anchor != 0 && d.ring.isInVicinity(known.getAnchor()):
+		case current.isConfirmed() && !isRelocated || known.anchor == 0 && !current.hasFailed || known.anchor != 0 && d.ring.isInVicinity(known.getAnchor()):
 			checks = append(checks, id)
 		case len(all) < maxLookupCount:
 			d.addLookup(&all, id, now)
@@ -165,7 +175,7 @@ func (d *directory) exchangeLocations(e *envelope) {
 		}
 		switch isExhausted := e.visitCount == replicaCount && previousCount < replicaCount; {
 		case len(e.trace) == 0 && (e.destinationLocation.anchor != 0 || e.visitCount == replicaCount):
-			d.locate(e.destination)
+			d.recordFailure(e.destination)
 		case isExhausted || d.isUsable(previous):
 			d.reportUnreachable(e)
 		}
@@ -181,7 +191,9 @@ func (d *directory) reportUnreachable(e *envelope) {
 	if !drone.IsDrone() {
 		drone = e.originLocation.getAnchor()
 	}
-	if drone != 0 && drone != d.routes.self && takeToken(d.lookups.noticeLimiter, d.environment.Clock.Now()) {
+	if drone == d.routes.self {
+		d.recordFailure(e.destination)
+	} else if drone != 0 && takeToken(d.lookups.noticeLimiter, d.environment.Clock.Now()) {
 		d.environment.Counters["route_unreachable_notices"]++
 		d.sendDatagram(drone, mesh.ClassControl, d.appendRecord(wire.Buffer{kindUnreachable}, e.destination, d.environment.Clock.Now()))
 	}

@@ -209,3 +209,19 @@ func (w *testSwarm) requireTrueVerdict(origin, subject mesh.NodeID, history stri
 	}
 	require.FailNow(w.t, "wrong verdict or no delivery", "%s to %s, which runs: %t, after %s", origin, subject, w.IsRunning(subject), history)
 }
+
+func TestQuestionsAboutManyUnknownHandheldsCauseFewLookups(t *testing.T) {
+	const handheldCount = 60
+	w := newWideGrid(t, 1, slices.Repeat([]geo.Point{{X: 30}}, handheldCount)...)
+	source := w.getRouter(drone(0))
+	for index := range handheldCount {
+		source.IsReachable(handheld(2 + index))
+	}
+	w.Run(3 * time.Second)
+	require.LessOrEqual(t, w.GetCounters()["route_lookups"], uint64(20))
+
+	last := handheld(1 + handheldCount)
+	require.True(t, source.IsReachable(last))
+	w.sendDatagram(drone(0), last, "lost")
+	require.True(t, w.RunUntil(1500*time.Millisecond, func() bool { return !source.IsReachable(last) }), "a failed datagram's lookup waits for no other")
+}
