@@ -17,6 +17,8 @@ import (
 const (
 	// The first lookup waits minLookupInterval, in which a reply of the handheld usually brings its record.
 	minLookupInterval, maxLookupInterval = 500 * time.Millisecond, 30 * time.Second
+	// sharedReplyTime exceeds most round trips to a handheld on a shared channel.
+	sharedReplyTime = 4 * time.Second
 	// lookupLifetime is how long lookups continue after the last need. It exceeds the retry intervals of the upper layers.
 	lookupLifetime = 2 * time.Minute
 	// A drone sends maxLookupCount datagrams in one review.
@@ -86,6 +88,10 @@ func (d *directory) sendLookups(now time.Duration) {
 		case d.isUsable(known) || now-current.needTime > lookupLifetime:
 			open.Delete(id)
 		case now-current.sendTime < minLookupInterval || !isRelocated && now-current.sendTime < current.interval:
+		case known.anchor == 0 && !current.hasFailed && current.needTime-current.sendTime < d.getReplyTime():
+			if now-current.needTime > maxLookupInterval && current.replicas == (replicas{}) {
+				open.Delete(id)
+			}
 		case current.isConfirmed() && !isRelocated || known.anchor == 0 && !current.hasFailed || known.anchor != 0 && d.ring.isInVicinity(known.getAnchor()):
 			checks = append(checks, id)
 		case len(all) < maxLookupCount:
@@ -103,6 +109,14 @@ func (d *directory) sendLookups(now time.Duration) {
 		d.addLookup(&all, checks[0], now)
 	}
 	d.sendBatches(all, "route_lookups")
+}
+
+// getReplyTime returns for how long a handheld that is only unknown must be needed before a lookup. A need usually ends with its reply.
+func (d *directory) getReplyTime() time.Duration {
+	if d.neighbors.isShared {
+		return sharedReplyTime
+	}
+	return 0
 }
 
 func (d *directory) addLookup(all *batches, id mesh.NodeID, now time.Duration) {
