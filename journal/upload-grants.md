@@ -1,0 +1,34 @@
+# Grants by the drone, and admission on a shared channel
+
+**Problem.** A handheld listened for an idle channel before it uploaded, and left gaps for others ([shared air](shared-air.md)). Handhelds hear each other for 200 m, so that says nothing about the senders that matter. In an overload few jobs
+finished, and the gaps defeat the link layer's bursts.
+
+Unless stated, the runs are `swarmnet simulate scenarios/wifi-small.yaml --duration 15s --set drain_s=4 --job-rate 50 --message-rate 0 --set 'messages.maydays=[]'`, with uploads of 180 KB and no third radio.
+The link layer and the access channels changed between the rows, so compare only the figures within one row.
+
+| Step | Without | With |
+|---|---|---|
+| Two grants at a time for each drone, all on one access channel, 15 jobs/s | | 26% on time: 25 drones still start up to 50 uploads |
+| A backoff at the drone that passes while its channel is idle: 24 hidden senders, 6 drones, 200 jobs in 20 s | The known issue: under 38 jobs | 91 jobs, of the 114 that fit |
+| The same on `wifi-small` with one access channel, 15 jobs/s | 26% | 24%: no gain. Only more channels helped there |
+| It also senses the mesh, with fewer queries; seeds 1, 2 and 3 | 97.6, 44.2, 99.3% | 97.9, 96.9, 98.9%. The median rose by 60 to 90 ms on seeds 1 and 3 |
+| Throttle; `europe`, ten times its capacity, 30 s | 2.3% (15 s) | 0.5% |
+| No grant while a copy has waited 0.5 s; the same run | 0.5%, and 409 refusals after an upload | 2.7%, and 150 |
+
+With the smaller upload and the third radio, `wifi-small` with its messages then had 100% of 2,201 jobs on time, with a p99 of 576 to 670 ms (seeds 1 to 3).
+
+## Decisions
+
+- **The start is the request.** It costs one round trip of about 10 ms, plus 8 ms for two surveys. A first burst without a grant would save that, but the drone's beacons are too rare to advertise room, and a refused job would use airtime.
+- **A start waits before it is planned.** My first version planned at once and queued only the stream. A job that never got its turn had then already cost the mesh an offer and a lease.
+- **Grants are cumulative counts of chunks.** A flag for "pause" would be undone by a reordered status.
+- **Waits have the weight 1.5, not 4.4.** The old weight covered the wait for the radio, which has ended when the job is planned. It refused 77 of 714 jobs whose drones were mostly idle.
+
+## Wrong guesses
+
+- That a limit for each drone would do. The prototype's "two uploads at once" assumes that cells on one channel are far apart.
+- That the busy share bounds the load. `europe`'s mesh collapsed at 70 to 78% busy, with half of its frames collided, and `three_radio`'s mesh worked at 68%. Hence the throttle, which follows the time until an input is stored.
+- That refusing new jobs ends a collapse. A closed stream cannot take back what the link layer and the driver have queued; such bytes waited up to 29 s. Hence the small backlog on slow links, and the rule about stale copies.
+- That averaging the throttle symmetrically is harmless. The neighbors' values are seconds old, and held a common rise to a third of its speed.
+
+Removed: `carrier.go` (140 lines), the pacing of streams, the channel codes in the drones' status, and direct second copies on a shared channel. No packet type was added; a status carries the grant.
