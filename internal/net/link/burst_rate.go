@@ -31,8 +31,8 @@ type burstMeter struct {
 	signalRate float64 // 0 if the radio reports no signal level or no width
 
 	// The span of bulk that has been in flight without a gap.
-	startTime  time.Duration
-	ackedBytes int
+	startTime, progressTime time.Duration
+	ackedBytes              int
 	// The sums of the earlier spans' durations, as of sampleTime: at the expected rate, and measured on a free channel.
 	expectedSeconds, measuredSeconds float64
 	sampleTime                       time.Duration
@@ -48,20 +48,23 @@ func (m *burstMeter) recordSignal(signalDBm float64, widthMHz int) {
 	m.signalRate = mbit * frameEfficiency * 1e6 / 8
 }
 
-func (m *burstMeter) startSpan(startTime time.Duration) { m.startTime, m.ackedBytes = startTime, 0 }
+func (m *burstMeter) startSpan(startTime time.Duration) {
+	m.startTime, m.progressTime, m.ackedBytes = startTime, startTime, 0
+}
 
 func (m *burstMeter) getDecay(now time.Duration) float64 {
 	return math.Exp(float64(m.sampleTime-now) / float64(burstMemory))
 }
 
 // getRate returns the bytes of airtime per second on an otherwise idle channel. hint stands in for an unknown signalRate.
-func (m *burstMeter) getRate(now time.Duration, hint float64) float64 {
+// overdueSeconds is the free time for which the present span has delivered nothing.
+func (m *burstMeter) getRate(now time.Duration, hint, overdueSeconds float64) float64 {
 	rate := cmp.Or(m.signalRate, hint)
-	if m.expectedSeconds == 0 {
+	if m.expectedSeconds == 0 && overdueSeconds == 0 {
 		return rate
 	}
 	decay, prior := m.getDecay(now), burstPriorTime.Seconds()
-	rate *= (m.expectedSeconds*decay + prior) / (m.measuredSeconds*decay + prior)
+	rate *= (m.expectedSeconds*decay + prior) / (m.measuredSeconds*decay + overdueSeconds + prior)
 	if m.signalRate > 0 {
 		return min(rate, m.signalRate/frameEfficiency)
 	}
@@ -71,6 +74,7 @@ func (m *burstMeter) getRate(now time.Duration, hint float64) float64 {
 // measureBurst takes airBytes of a bulk lane whose acknowledgement would have arrived at endTime without its delay.
 func (b *burstTransport) measureBurst(bulk lane, airBytes int, endTime time.Duration) {
 	m, now := b.getMeter(bulk), b.local.now
+	m.progressTime = now
 	if m.ackedBytes += airBytes; m.ackedBytes < minBurstSampleBytes || endTime <= m.startTime {
 		return
 	}
@@ -78,11 +82,15 @@ func (b *burstTransport) measureBurst(bulk lane, airBytes int, endTime time.Dura
 	m.expectedSeconds = m.expectedSeconds*decay + float64(m.ackedBytes)/cmp.Or(m.signalRate, b.radio.linkHint)
 	m.measuredSeconds = m.measuredSeconds*decay + (endTime-m.startTime).Seconds()*b.getContention(bulk).getFreeShare()
 	m.sampleTime = now
-	m.startSpan(endTime)
+	m.startTime, m.ackedBytes = endTime, 0
 }
 
 func (b *burstTransport) getRate(bulk lane) float64 {
-	return b.getMeter(bulk).getRate(b.local.now, b.radio.linkHint)
+	m, overdueSeconds := b.getMeter(bulk), 0.0
+	if b.session != nil && b.session.sender.lanes[bulk].segmentCount > 0 {
+		overdueSeconds = max(0, b.local.now-m.progressTime-promptAckDelay).Seconds() * b.getContention(bulk).getFreeShare()
+	}
+	return m.getRate(b.local.now, b.radio.linkHint, overdueSeconds)
 }
 
 func (b *burstTransport) getBulkWindowBytes(bulk lane) int {

@@ -124,6 +124,17 @@ func TestRateOfAnUnusedSharedLinkFollowsItsSignal(t *testing.T) {
 	}
 }
 
+func TestRateFallsWhileABurstDoesNotArrive(t *testing.T) {
+	f, _ := newContendedFixture(t, 0)
+	neighbor := f.getNode(d(0)).GetNeighbor(d(1))
+	idleRate := neighbor.GetBytesPerSecond()
+	f.filter = func(_ mesh.NodeID, packet radio.Packet) bool { return len(packet.Data) < PacketDatagramBytes }
+	f.getNode(d(0)).startUpload(d(1), 10*PacketDatagramBytes)
+	f.run(500 * millisecond)
+	assert.Less(t, neighbor.GetBytesPerSecond(), idleRate/5)
+	assert.False(t, neighbor.IsStalled(), "it answers probes")
+}
+
 func TestBlockedLinkOffersItsDatagramsAndResumesWithoutABreak(t *testing.T) {
 	for class, maxDetectionTime := range map[mesh.Class]time.Duration{mesh.ClassUrgent: 200 * millisecond, mesh.ClassMessage: 1250 * millisecond} {
 		f, _ := newContendedFixture(t, 0.9)

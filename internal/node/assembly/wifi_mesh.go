@@ -18,7 +18,7 @@ const (
 	// RTS and CTS precede the frames above these lengths. The narrow channel has less power, so more of its senders are hidden.
 	wideRTSThresholdBytes, narrowRTSThresholdBytes = 3000, 200
 	// The window of batches has at least slotsPerDrone slots for each drone that is heard, within these bounds.
-	slotsPerDrone, minBatchSlots, maxBatchSlots = 4, 32, 512
+	slotsPerDrone, minBatchSlots, maxBatchSlots = 4, 32, 256
 	// The slowest rate, whose frames silence the most drones for the longest time, is used only below slowRateDBm.
 	slowRateDBm = -82
 	// From crowdedCount drones, a wide channel uses only the rates in crowdedRateMask. Rate control would otherwise choose
