@@ -1,11 +1,11 @@
 # A second transport for shared channels
 
 **Problem.** On the Wi-Fi model, `wifi-small` carried about 3 jobs a second of 50. The paced scheduler handed the radio one packet at a time, so an A-MPDU rarely had a second packet. It
-acknowledged within 25 ms, so bare acknowledgements were a quarter of all frames, and it took the wait for the channel for a queue or a loss. It had 15 special cases for a channel survey.
+acknowledged within 25 ms, so bare acknowledgements were a quarter of all frames, and it took the wait for the channel for a queue or a loss. It had about 15 special cases for a channel survey.
 
 **Decision.** A separate transport behind an interface, which paces nothing ([manual](../docs/shared-channel-link.md)). The special cases are deleted. Both transports share one packet format.
 The link package grew from 4,283 to 5,592 lines without tests, partly by other work. It has one more packet type, `packetCall`, because a probe of a blocked link must cost one transmission
-and no rate. The shared channel had 4 duration constants of its own, and now has 12 waits in one table and 15 others.
+and no rate. The shared channel had 3 duration constants of its own, and now has 12 waits in one table and 15 others.
 
 Routing, access channels and admission changed in the same hours, so only the pairs of runs below isolate a change. Each is one run of seed 1, and a difference of under 10% is noise.
 
@@ -37,7 +37,8 @@ Fewer frames are also faster frames, because rate control answers collisions wit
 | Hold; price | Message p50; p99, ms |
 |---|---|
 | 400 ms; 12 holds | 507; 3,658 |
-| 400 ms; 4 holds (chosen) | 433; 2,964 |
+| 400 ms; 3 holds | 434; 3,282 |
+| 400 ms; 4 holds (chosen; a later commit) | 433; 2,964 |
 | 200 ms; 12 holds | 518; 4,081 |
 | 120 ms; 12 holds | 605; 5,632 |
 
