@@ -151,13 +151,10 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Access channels](access-channels.md)
 - [One drone for each handheld, and handover](access-handover.md)
 - [Power and other settings of the access radios](access-power.md)
-<<<<<<< HEAD
 - [Grants by the drone, and admission on a shared channel](upload-grants.md)
 - [Few frames for each job](few-frames-per-job.md)
 - [Second copies on a crowded channel](copy-slots.md)
-=======
 - [A second transport for shared channels](burst-transport.md)
->>>>>>> a078c5aa (Index the shared link's pages)
 - [The baseline on Wi-Fi](wifi-baseline.md)
 - [Review of the Wi-Fi model](wifi-model-review.md)
 - [Radios that share the air](shared-air.md)
