@@ -147,11 +147,11 @@ func (r *Roamer) IsSettled() bool {
 	return r.isSettled || r.environment.Clock.Now()-r.startTime >= maxStartTime
 }
 
-// HasSpareDrone reports whether the handheld expects a usable link to another drone if it loses the present one.
+// HasSpareDrone reports whether the handheld expects more than a marginal link to another drone if it loses the present one.
 func (r *Roamer) HasSpareDrone() bool {
 	now := r.environment.Clock.Now()
 	return slices.ContainsFunc(r.table.candidates, func(c *candidate) bool {
-		return c != r.selected && r.table.estimateSNR(c, now) >= minUsableSNRDB
+		return c != r.selected && r.table.estimateSNR(c, now) >= marginalSNRDB
 	})
 }
 

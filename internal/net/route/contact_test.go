@@ -39,3 +39,13 @@ func TestCommandPostShowsContactExactlyIfARescuerHasATwoWayLink(t *testing.T) {
 		})
 	}
 }
+
+// On Wi-Fi every handheld has one link, so the link count would make each report its condition, and warn of each at the command post.
+func TestHandheldOnWiFiHasASingleDroneOnlyIfNoOtherIsInRange(t *testing.T) {
+	for spacing, isSingleExpected := range map[float64]bool{0.5: false, 4: true} {
+		w := newWiFiSwarm(t, []geo.Point{{}, {X: spacing}})
+		w.Run(5 * time.Second)
+		require.Len(t, w.getRouter(handheld(0)).GetDroneLinks(), 1)
+		require.Equal(t, isSingleExpected, w.getRouter(handheld(0)).HasSingleDrone(), "spacing %g km", spacing)
+	}
+}
