@@ -46,7 +46,7 @@ const (
 	// Long copies take most of the airtime between drones, so a drone loses isolationSlopeDB for each tenfold of the distance to
 	// its nearest drone, within these bounds. See journal/copy-slots.md.
 	isolationSlopeDB, minIsolationM, maxIsolationM = 15, 500, 1500
-	// islandPenaltyDB applies to a drone that departs, or that reaches no other, or less than half as many as another candidate. The present drone
+	// islandPenaltyDB applies to a drone that refuses new work, or that reaches no other, or less than half as many as another candidate. The present drone
 	// gets islandDelay to find its routes.
 	islandPenaltyDB, islandDelay = 30, 2 * time.Second
 )
@@ -218,7 +218,7 @@ func (t *candidateTable) getScore(c, reference *candidate, isJoined bool, now ti
 	}
 	s.signalDB -= max(weakSNRDB-s.signalDB, 0) + max(marginalSNRDB-s.signalDB, 0)
 	s.signalDB -= t.getIsolationDB(c, now)
-	if c.IsDeparting || t.isOnIsland(c) && (now-t.connectedTime >= islandDelay || reference == nil || c.reachableCount != reference.reachableCount) {
+	if c.IsRefusing || t.isOnIsland(c) && (now-t.connectedTime >= islandDelay || reference == nil || c.reachableCount != reference.reachableCount) {
 		s.signalDB -= islandPenaltyDB
 	}
 	return s

@@ -31,22 +31,22 @@ type Status struct {
 	Channel     uint8 // 0 if the drone serves no handhelds
 	ClientCount uint8
 	BusyPercent uint8 // of the channel, as the drone senses it
-	IsDeparting bool
+	IsRefusing  bool
 }
 
-// departingFlag shares a byte with Status.BusyPercent.
-const departingFlag = 0x80
+// refusingFlag shares a byte with Status.BusyPercent.
+const refusingFlag = 0x80
 
 func (s Status) appendTo(buffer wire.Buffer) wire.Buffer {
-	if s.IsDeparting {
-		s.BusyPercent |= departingFlag
+	if s.IsRefusing {
+		s.BusyPercent |= refusingFlag
 	}
 	return buffer.Byte(s.Channel).Byte(s.ClientCount).Byte(s.BusyPercent)
 }
 
 func readStatus(reader *wire.Reader) Status {
 	channel, clientCount, field := reader.Byte(), reader.Byte(), reader.Byte()
-	return Status{channel, clientCount, min(field&^departingFlag, 100), field&departingFlag != 0}
+	return Status{channel, clientCount, min(field&^refusingFlag, 100), field&refusingFlag != 0}
 }
 
 // Cell is a drone as a handheld may choose it.

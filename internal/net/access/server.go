@@ -16,6 +16,8 @@ const (
 	surveyInterval, busyWeight = 500 * time.Millisecond, 0.25
 	// tableInterval is the least time between two access beacons that list the neighbors, unless a handheld has just joined.
 	tableInterval = 600 * time.Millisecond
+	// minRefusalTime keeps a short stall of the disk from moving the handhelds.
+	minRefusalTime = 500 * time.Millisecond
 	// switchDelay is how long a drone announces a change of channel. It must leave within a second of a radar notice.
 	switchDelay = 700 * time.Millisecond
 	// A drone has links to only a few others, so it learns of the rest of the nearest maxCellCount by gossip. A mesh
@@ -44,7 +46,8 @@ type Server struct {
 	channel    *radio.ChannelInfo // present, or announced until switchTime
 	switchTime time.Duration      // mesh.Never unless a change of channel is announced
 
-	isDeparting bool
+	// refusalTime is since when the drone has refused new work, or mesh.Never.
+	refusalTime time.Duration
 
 	reach reach
 	// The uplinks of the weakest client, and of the weakest handheld that has asked for a link, which counts until callerEndTime.
@@ -66,15 +69,21 @@ type Server struct {
 
 // NewServer turns the radio on. droneCount is the size of the fleet.
 func NewServer(environment *mesh.Environment, accessRadio Radio, neighborhood Neighborhood, droneCount int) (*Server, error) {
-	s := &Server{environment: environment, radio: accessRadio, neighborhood: neighborhood, switchTime: mesh.Never, nextSurveyTime: environment.Clock.Now(), startTime: environment.Clock.Now()}
+	s := &Server{environment: environment, radio: accessRadio, neighborhood: neighborhood, switchTime: mesh.Never, refusalTime: mesh.Never, nextSurveyTime: environment.Clock.Now(), startTime: environment.Clock.Now()}
 	s.channel = &s.radio.Channels[selectFirstChannel(environment.Self.ID.Index(), droneCount, len(s.radio.Channels))]
 	s.fullGossipEndTime = s.startTime + startDuration
 	s.callerEndTime, s.tableTime = s.startTime+fullPowerTime, s.startTime
 	return s, s.radio.configureChannel(s.channel, reach{})
 }
 
-// AnnounceDeparture makes the handhelds move to other drones.
-func (s *Server) AnnounceDeparture() { s.isDeparting = true }
+// SetRefusing says whether the drone refuses all new work. After minRefusalTime, its handhelds move to other drones.
+func (s *Server) SetRefusing(isRefusing bool) {
+	if isRefusing {
+		s.refusalTime = min(s.refusalTime, s.environment.Clock.Now())
+	} else {
+		s.refusalTime = mesh.Never
+	}
+}
 
 // Tick runs the timers.
 func (s *Server) Tick() {
@@ -161,7 +170,7 @@ func (s *Server) GetAdvertisement(isForHandhelds bool) Advertisement {
 	}
 	status := Status{
 		Channel: uint8(s.channel.Number), ClientCount: uint8(min(s.neighborhood.CountClients(), math.MaxUint8)),
-		BusyPercent: uint8(100 * s.busyFraction), IsDeparting: s.isDeparting,
+		BusyPercent: uint8(100 * s.busyFraction), IsRefusing: s.refusalTime <= now-minRefusalTime,
 	}
 	advertisement := Advertisement{Cell: Cell{Drone: s.environment.Self.ID, Status: status, Motion: *s.neighborhood.GetMotion()}, Neighbors: s.advertised, BackoffDB: s.reach.backoffDB}
 	if s.switchTime != mesh.Never {

@@ -181,10 +181,10 @@ func (a *accessControl) AnnounceLeave(drone mesh.NodeID) {
 // CloseLink implements access.Links.
 func (a *accessControl) CloseLink(id mesh.NodeID) { a.neighbors.layer.CloseLink(id) }
 
-// AnnounceDeparture makes the handhelds that have a link to only this drone move to others.
-func (r *Router) AnnounceDeparture() {
+// SetRefusing says whether this drone refuses all new work, so that the handhelds that have a link to only it move to others.
+func (r *Router) SetRefusing(isRefusing bool) {
 	if r.access.server != nil {
-		r.access.server.AnnounceDeparture()
+		r.access.server.SetRefusing(isRefusing)
 	}
 }
 

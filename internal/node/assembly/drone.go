@@ -102,6 +102,9 @@ func (n *Drone) getLoad() telemetry.Load {
 
 // Tick implements mesh.Node.
 func (n *Drone) Tick() {
+	if n.environment.Clock.Now() >= n.nextDiskCheckAt {
+		n.Router.SetRefusing(n.isDraining || n.store.GetFreeBytes() <= 0)
+	}
 	n.BeginTick()
 	n.custody.Tick()
 	n.worker.Tick()
@@ -115,7 +118,6 @@ func (n *Drone) Tick() {
 // Drain makes the drone refuse new work and hand its copies over, as before a battery swap.
 func (n *Drone) Drain() {
 	n.isDraining = true
-	n.Router.AnnounceDeparture()
 	n.custody.Drain()
 	n.AllHands.Drain()
 }

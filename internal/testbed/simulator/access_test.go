@@ -167,12 +167,18 @@ func TestHandheldLeavesADroneThatHasLostTheMesh(t *testing.T) {
 	f.waitUntil(30*time.Second, "link to another drone", func() bool { return !slices.Contains([]mesh.NodeID{0, isolated}, f.findDroneOf(sender)) })
 }
 
-func TestHandheldsLeaveADrainingDrone(t *testing.T) {
-	f := newAccessFixture(t, 1800, stationaryDrones, tenHandhelds, nil)
-	f.Run(5 * time.Second)
-	draining := f.findDroneOf(sender)
-	f.GetDrone(draining).Drain()
-	f.waitUntil(3*time.Second, "link to another drone", func() bool { counts := f.countClients(); return counts[0]+counts[draining] == 0 })
+func TestHandheldsLeaveADroneThatRefusesWork(t *testing.T) {
+	for name, refuseWork := range map[string]func(*fixture, mesh.NodeID){
+		"draining":     func(f *fixture, drone mesh.NodeID) { f.GetDrone(drone).Drain() },
+		"failing disk": func(f *fixture, drone mesh.NodeID) { f.GetDisk(drone).IsFailing = true },
+	} {
+		f := newAccessFixture(t, 1800, stationaryDrones, tenHandhelds, nil)
+		f.Run(5 * time.Second)
+		refusing := f.findDroneOf(sender)
+		refuseWork(f, refusing)
+		f.sendText(100)
+		f.waitUntil(5*time.Second, name+": link to another drone", func() bool { counts := f.countClients(); return counts[0]+counts[refusing] == 0 })
+	}
 }
 
 func TestDistantHandheldFindsADroneThatHasReducedItsPower(t *testing.T) {
