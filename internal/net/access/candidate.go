@@ -31,9 +31,9 @@ const (
 	signalWeight, commonLossWeight = 0.15, 0.005
 	// minRetryDelay doubles with each consecutive failure of a drone.
 	minRetryDelay = 1500 * time.Millisecond
-	// halfRateClientCount is the number of clients that costs a cell 3 dB. Beyond crowdClientCount the cost
-	// rises faster, because a radio has only about 128 peers.
-	halfRateClientCount, crowdClientCount = 20, 45
+	// halfRateClientCount is the number of clients that costs a cell 3 dB. Each one beyond crowdClientCount
+	// also costs crowdCostDB, because a radio has only about 128 peers.
+	halfRateClientCount, crowdClientCount, crowdCostDB = 20, 50, 0.2
 	// unknownLoadDB is assumed for a drone that was heard and never advertised. Its measurement loses signalDecayDB a second.
 	unknownLoadDB, signalDecayDB = 3, 0.2
 	// guessedSNRDB is assumed for an advertised drone without a position or a measurement.
@@ -211,7 +211,7 @@ func (t *candidateTable) getScore(c, reference *candidate, isJoined bool, now ti
 	share := clientCount / halfRateClientCount
 	s := score{
 		signalDB: min(t.estimateSNR(c, now), maxUsefulSNRDB),
-		loadDB:   10 * math.Log10((1+share*share+math.Pow(clientCount/crowdClientCount, 4))/(1-0.009*float64(c.BusyPercent))),
+		loadDB:   10*math.Log10((1+share*share)/(1-0.009*float64(c.BusyPercent))) + crowdCostDB*max(clientCount-crowdClientCount, 0),
 	}
 	if !c.isAdvertised() {
 		s.loadDB = unknownLoadDB

@@ -17,6 +17,8 @@ const (
 	leaveTime = 16 * time.Millisecond
 	// reviewInterval is the mean period at which a handheld compares its drone with the others.
 	reviewInterval = time.Second
+	// maxTargetAge bounds the time since the target of a handover has itself announced its cell.
+	maxTargetAge = 5 * time.Second
 	// hysteresisDB is by how much another drone must be better.
 	hysteresisDB = 3.5
 	// A review hands over with a probability that reaches 1 at this further gain. All handhelds of a crowd see the same
@@ -67,8 +69,10 @@ func (r *Roamer) reviewDrone(now time.Duration) {
 	r.deadline = now + time.Duration((0.5+r.environment.Random.Float64())*float64(reviewInterval))
 	r.table.removeExpired(r.selected, now)
 	best, bestScore := r.table.selectBest(r.selected, 0, now, func(c *candidate) bool {
-		// A drone that was only heard is unauthenticated, and so no reason to leave one that works.
-		return c != r.selected && (c.isAdvertised() || r.table.isOnIsland(r.selected)) && (now >= r.guessTime || !r.table.isGuessed(c, now))
+		// A drone that was only heard is unauthenticated, and one that is no longer advertised may have failed. Neither
+		// is a reason to leave one that works.
+		isCurrent := c.isAdvertised() && now-c.updateTime < 3*tableInterval && now-c.Time < maxTargetAge
+		return c != r.selected && (isCurrent || r.table.isOnIsland(r.selected)) && (now >= r.guessTime || !r.table.isGuessed(c, now))
 	})
 	if isAlone := r.selected.reachableCount == 1 && (best == nil || r.table.isOnIsland(best)); isAlone && !isBusy && len(r.radio.Channels) > 1 &&
 		now >= max(r.guessTime, r.table.connectedTime+guessInterval) {
