@@ -39,8 +39,11 @@ At half the peak load on `wifi.yaml`, seed 3, about 12 handhelds still stayed wi
 seemed up to 5 dB better than predicted. Trusting such a gain for only 1.5 dB, and counting each decibel below 11 dB three times, left about 3. Jobs on time rose from 98.05% to 99.22%, and from 99.75% to 99.84%
 with seed 2 (`simulate wifi.yaml --duration 8s --job-rate 150 --message-rate 2500`; the two builds also differ by a few commits elsewhere).
 
-With the load counted by its square, one drone kept 132 of a crowd of 300, more than its radio's 128 peers, so the cost now rises with the fourth power beyond 45. When the drone above the crowd of `wifi-faults.yaml` failed, its 126 handhelds chose
+With the load counted by its square, one drone kept 132 of a crowd of 300, more than its radio's 128 peers, so a fourth power beyond 45 was added. When the drone above the crowd of `wifi-faults.yaml` failed, its 126 handhelds chose
 the same successor, which then had 169. A random addition of 1 dB for every 10 handhelds of the failed drone reduced that to 126. They have a link again 1.1 s after the failure.
+
+Under load that was not enough. The successor still reached 129 and dropped 1,085 packets for its peer table, and the crowd kept trying the failed drone, which stayed in its tables for 20 s: 2.5% of all handhelds had
+no link 6 s after the failure. Each handheld beyond 50 now costs 0.2 dB instead of the fourth power, and a planned handover needs a drone that is still advertised. The largest cell then has 115, and that share is 0.4% after 7 s.
 
 The link predictor of `net/predict` is not used. It estimates when a link will break, and on these radios a link is far too slow long before that.
 
@@ -57,8 +60,12 @@ Seed 2 had another cause, with 350 detours a second in the mesh. Parking at the 
 
 ## Without GPS
 
-An optimistic guess from the distance between the drones made handhelds try neighbor after neighbor, and left them without a link for 4 to 7% of the time. A fixed guess of 16 dB, and one try every 8 s, leaves 1.1 to 1.7%.
+An optimistic guess from the distance between the drones made handhelds try neighbor after neighbor, and left them without a link for 4 to 7% of the time. A fixed guess of 16 dB, and one try every 8 s, leaves 1.1 to 1.8%.
 The drone is 780 m away at the median instead of 480 m.
+
+## A drone that is alive and useless
+
+With one link, a handheld depends on its drone's disk and mesh. It now leaves one that drains, has a full or failing disk, or is cut off. It cannot learn of other drones from one that is cut off, so it scans one channel every 8 s.
 
 ## Size
 
