@@ -88,7 +88,8 @@ func (s *Swarm) CheckSafety() []string {
 // promises P1 to P3 it requires that the stores empty, and that no accepted allow_late job fails unless
 // four of its executions ended with their drones.
 func (s *Swarm) CheckCompletion() []string {
-	if s.Settle(scenario.DrainLimit) || s.hasRecoveringJob() && s.Settle(scenario.DrainLimit) || s.awaitsOnlyUnknownReceipts() && s.Settle(RepairLimit) {
+	if s.Settle(scenario.DrainLimit) || s.hasRecoveringJob() && s.Settle(scenario.DrainLimit) || s.awaitsOnlyUnknownReceipts() && s.Settle(RepairLimit) ||
+		s.Scenario.HasWiFi() && slices.ContainsFunc(s.Index.Jobs, s.hasJustBecomeUnknown) && s.Settle(2*RepairLimit) { // their reports cross a contended mesh
 		s.checkStoresAreEmpty()
 	} else {
 		s.reportOpenWork()
@@ -124,13 +125,17 @@ func (s *Swarm) hasRecoveringJob() bool {
 func (s *Swarm) awaitsOnlyUnknownReceipts() bool {
 	openCount, copyCount := s.countOpenWork()
 	for _, record := range s.Index.Jobs {
-		if slices.ContainsFunc(record.Outcomes, func(outcome history.Event) bool {
-			return outcome.Status == job.Unknown && outcome.Time.Duration() > s.Now()-RepairLimit
-		}) {
+		if s.hasJustBecomeUnknown(record) {
 			copyCount -= s.countJobCopies(record.ID)
 		}
 	}
 	return openCount == 0 && copyCount <= 0
+}
+
+func (s *Swarm) hasJustBecomeUnknown(record *history.Job) bool {
+	return slices.ContainsFunc(record.Outcomes, func(outcome history.Event) bool {
+		return outcome.Status == job.Unknown && outcome.Time.Duration() > s.Now()-RepairLimit
+	})
 }
 
 // countJobCopies counts the stored copies of the job id and of its corrections on the live drones.
