@@ -13,8 +13,8 @@ import (
 const (
 	// A broadcast of fillerBytes takes fillerAirtime. The trial draws such broadcasts every fillerInterval.
 	fillerBytes, fillerAirtime, fillerInterval = 1000, 1400 * time.Microsecond, 2 * time.Millisecond
-	// maxSensedDroneCount is about the number of drones of a ladder that one mesh radio senses.
-	maxSensedDroneCount = 8
+	// Up to maxSharingDroneCount drones divide the mesh's filler traffic. A longer ladder has more of it, which can saturate the channel.
+	maxSharingDroneCount = 8
 )
 
 // fillerPacket stands for the traffic of a larger swarm. No node receives it.
@@ -56,7 +56,7 @@ func (t *trial) addFillerTraffic(destination radio.Address, busyShare float64, e
 	}
 	name, probability := "access channels", busyShare*float64(fillerInterval)/float64(fillerAirtime)
 	if destination == radio.BroadcastMesh {
-		name, probability = "mesh channel", probability/float64(min(len(t.drones), maxSensedDroneCount))
+		name, probability = "mesh channel", probability/float64(min(len(t.drones), maxSharingDroneCount))
 	}
 	t.logLine("other traffic takes %g of the %s", busyShare, name)
 	var sendFiller func()
