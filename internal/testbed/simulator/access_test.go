@@ -177,7 +177,8 @@ func TestHandheldsLeaveADroneThatRefusesWork(t *testing.T) {
 		refusing := f.findDroneOf(sender)
 		refuseWork(f, refusing)
 		f.sendText(100)
-		f.waitUntil(5*time.Second, name+": link to another drone", func() bool { counts := f.countClients(); return counts[0]+counts[refusing] == 0 })
+		timeout := map[string]time.Duration{"draining": 3 * time.Second, "failing disk": 5 * time.Second}[name]
+		f.waitUntil(timeout, name+": link to another drone", func() bool { counts := f.countClients(); return counts[0]+counts[refusing] == 0 })
 	}
 }
 
