@@ -50,6 +50,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [No single processor is trusted](untrusted-processors.md)
 - [Corrections are items in custody](correction-custody.md)
 - [Corrections, tombstones, callsigns and retention on real processes](check-of-corrections-and-retention.md)
+- [The promises on the Wi-Fi model](check-of-wifi.md), and [the tests that changed with it](test-changes.md)
 
 ## Network
 
