@@ -129,7 +129,7 @@ func (d *directory) observeLocation(id mesh.NodeID, observed location) (isOutdat
 	known.time, known.anchor, known.epoch, known.isAbsent = max(known.time, observed.time), observed.anchor, observed.epoch, observed.isAbsent
 	known.isNews = known.isNews || isDifferent
 	if isDifferent && known.getAnchor() == d.routes.self {
-		d.resetRegistration(known, previous)
+		known.registration = registration{}
 	} else if isDifferent && previous.isAbsent && previous.getAnchor() == d.routes.self {
 		d.registrar.retracted = append(d.registrar.retracted, id)
 	}
@@ -223,9 +223,9 @@ func (d *directory) handleDatagram(origin mesh.Peer, payload []byte) {
 	}
 }
 
-// readRecords merges the records that fill the rest of reader. A former anchor that registers an outdated one gets the newer one.
+// readRecords merges the records that fill the rest of reader. A registration is answered with the merged record.
 func (d *directory) readRecords(reader *wire.Reader, kind byte, origin mesh.NodeID, now time.Duration) {
-	var corrections batches
+	var answers batches
 	for reader.More() {
 		id, observed := mesh.HandheldID(reader.Count(maxHandheldCount)), readLocation(reader, now)
 		if reader.Err() != nil {
@@ -234,14 +234,17 @@ func (d *directory) readRecords(reader *wire.Reader, kind byte, origin mesh.Node
 		switch isOutdated := d.observeLocation(id, observed); {
 		case kind == kindRecords:
 			d.recordAnswer(id, origin)
+			if known := d.getRecord(id); known != nil {
+				known.confirmRegistration(origin, observed)
+			}
 		case kind == kindUnreachable:
 			d.recordFailure(id)
 		case kind == kindNews:
 			d.handleNews(id, origin, isOutdated)
-		case isOutdated:
-			payload := corrections.getPayload(origin, kindRecords)
+		default:
+			payload := answers.getPayload(origin, kindRecords)
 			*payload = d.appendRecord(*payload, id, now)
 		}
 	}
-	d.sendBatches(corrections, "route_corrections")
+	d.sendBatches(answers, "route_answers")
 }

@@ -102,3 +102,8 @@ func (r *Router) StartLinkState() { r.drone.updater.start(r.environment.Clock.No
 
 // UsesLinkState reports whether a drone has replaced its distance vector.
 func (r *Router) UsesLinkState() bool { return r.isShared }
+
+// HasUsableRecord is IsReachable without a lookup.
+func (r *Router) HasUsableRecord(handheld mesh.NodeID) bool {
+	return r.directory.isUsable(r.directory.getLocation(handheld))
+}

@@ -105,9 +105,10 @@ func TestWrongAdvertsCauseNoStormAndLeaveNoTrace(t *testing.T) {
 
 		restore()
 		w.Run(4 * time.Second)
-		for _, id := range w.ListNodes() { // a cached record may be wrong until a datagram uses it
+		for _, id := range w.ListNodes() { // a cached record may be wrong until a reply replaces it
 			for index := 0; index < 3 && id.IsDrone(); index++ {
 				w.requireDelivery(id, handheld(index), "from every drone")
+				w.requireDelivery(handheld(index), id, "reply")
 			}
 		}
 		w.requireLoopFreeRoutes()

@@ -8,23 +8,25 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/wire"
 )
 
-// An anchor registers a record when it changes and when its rendezvous drones do. Registrations are not acknowledged:
-// each goes to two drones, and a refresh at a constant cost repairs what both have lost.
+// An anchor registers a record when it changes and when its rendezvous drones do, until each has answered with the same
+// record. A refresh at a constant cost repairs what both drones lose afterwards.
 const (
 	// maxRegistrationCount bounds the datagrams of one review.
 	maxRegistrationCount = 24
 	// Registrations wait until the ring has been unchanged for ringSettlingTime, and at most for maxRegistrationDelay.
 	ringSettlingTime, maxRegistrationDelay = 2 * reviewInterval, 2 * time.Second
-	// The refresh spends one hop of one datagram per refreshHopInterval, and passes a record at most once per minRefreshPeriod.
-	refreshHopInterval, minRefreshPeriod = 500 * time.Millisecond, 20 * time.Second
+	// An unanswered registration is repeated after minRegistrationTimeout, which doubles up to maxRegistrationTimeout.
+	minRegistrationTimeout, maxRegistrationTimeout = 3 * time.Second, 30 * time.Second
+	// The refresh spends one hop of one registration per refreshHopInterval, and passes a record at most once per minRefreshPeriod.
+	refreshHopInterval, minRefreshPeriod = time.Second, 20 * time.Second
 )
 
-// registration is the state of a record at its anchor.
+// registration is the state of a record at its anchor. The zero value is unregistered.
 type registration struct {
-	replicas replicas // to which it was sent in its present state
-	// isDeferred is set after a handover, until the next refresh. The former anchor forwards, so the record of
-	// a rendezvous drone in the vicinity is left to the news.
-	isDeferred bool
+	replicas    replicas // to which it was sent in its present state
+	hasAnswered [replicaCount]bool
+	sendCount   uint8
+	retryTime   int32 // in locationTimeUnit
 }
 
 // registrar is the state of an anchor's registrations.
@@ -33,17 +35,10 @@ type registrar struct {
 	// retracted holds the handhelds that this drone has declared absent and that have another anchor. If this drone was
 	// cut off, its absence may have replaced that anchor's older registration.
 	retracted        []mesh.NodeID
-	hasLostNearDrone bool          // which may be a former anchor
 	sendTime         time.Duration // of the latest review that did not wait for the ring
 	refreshed        mesh.NodeID
 	nextRefreshTime  time.Duration
 	hasRequestedCopy bool
-}
-
-// resetRegistration is called when known, which names this drone, has replaced the different location previous.
-func (d *directory) resetRegistration(known *record, previous location) {
-	isHandover := !known.isAbsent && d.isUsable(previous) && d.ring.isAmongNearest(previous.getAnchor(), handoverRangeCount)
-	known.registration = registration{isDeferred: isHandover}
 }
 
 // publishRecord is called in each review for each record that names this drone, in ascending ID order.
@@ -51,6 +46,24 @@ func (d *directory) publishRecord(id mesh.NodeID, known *record) {
 	d.registrar.anchored = append(d.registrar.anchored, id)
 	if known.isNews && !known.announced.isQueued {
 		d.queueNews(id, known, 0)
+	}
+}
+
+// relocate replaces the rendezvous drones, and keeps the answer of one that remains.
+func (r *registration) relocate(current replicas) {
+	previous := *r
+	*r = registration{replicas: current}
+	for index, replica := range current {
+		previousIndex := slices.Index(previous.replicas[:], replica)
+		r.hasAnswered[index] = previousIndex >= 0 && previous.hasAnswered[previousIndex]
+	}
+}
+
+// confirmRegistration takes the record that the drone origin has sent to the anchor of r.
+func (r *record) confirmRegistration(origin mesh.NodeID, observed location) {
+	index := slices.Index(r.registration.replicas[:], uint16(origin))
+	if index >= 0 && observed.anchor == r.anchor && observed.isAbsent == r.isAbsent {
+		r.registration.hasAnswered[index] = true
 	}
 }
 
@@ -63,28 +76,29 @@ func (d *directory) sendRegistrations(now time.Duration) {
 	d.selectRefresh(now)
 	var all batches
 	for _, id := range r.anchored {
-		state, current := &d.getRecord(id).registration, d.ring.getReplicas(id)
-		isRelocated := state.replicas != replicas{} && state.replicas != current
-		if state.isDeferred && (r.hasLostNearDrone || isRelocated) {
-			*state = registration{}
+		state := &d.getRecord(id).registration
+		if current := d.ring.getReplicas(id); current != state.replicas {
+			state.relocate(current)
 		}
-		if state.replicas == current || len(all) >= maxRegistrationCount {
+		if !slices.Contains(state.hasAnswered[:], false) || state.sendCount > 0 && toLocationTime(now) < state.retryTime || len(all) >= maxRegistrationCount {
 			continue
 		}
-		for _, replica := range current {
-			drone := mesh.NodeID(replica)
-			if !slices.Contains(state.replicas[:], replica) && (!state.isDeferred || !d.ring.isInVicinity(drone)) {
-				d.addRegistration(&all, drone, id, now)
+		for index, replica := range state.replicas {
+			if !state.hasAnswered[index] {
+				state.hasAnswered[index] = mesh.NodeID(replica) == d.routes.self
+				d.addRegistration(&all, mesh.NodeID(replica), id, now)
 			}
 		}
-		state.replicas = current
+		const maxDoublingCount = 4
+		state.retryTime = toLocationTime(now + min(minRegistrationTimeout<<state.sendCount, maxRegistrationTimeout))
+		state.sendCount = min(state.sendCount+1, maxDoublingCount)
 	}
 	for _, id := range r.retracted {
 		for _, replica := range d.ring.getReplicas(id) {
 			d.addRegistration(&all, mesh.NodeID(replica), id, now)
 		}
 	}
-	r.hasLostNearDrone, r.retracted = false, nil
+	r.retracted = nil
 	d.sendBatches(all, "route_registrations")
 }
 

@@ -85,6 +85,24 @@ func TestSecondRendezvousDroneStandsInForTheFirst(t *testing.T) {
 	}
 }
 
+func TestLostRegistrationsAreRepeated(t *testing.T) {
+	const crowdCount = 30 // whose refresh takes minutes
+	w, far := newWideGrid(t, 1, slices.Repeat([]geo.Point{{X: 5, Y: 5}}, crowdCount)...), handheld(2+crowdCount/2)
+	replicas := w.getRouter(drone(0)).GetRendezvousDrones(far)
+	w.Kill(far)
+	w.Run(20 * time.Second)
+	require.False(t, w.getRouter(replicas[0]).HasUsableRecord(far))
+	w.FilterDatagram = func(receiver mesh.NodeID, _ simulator.Datagram) bool { return !slices.Contains(replicas, receiver) }
+	w.restartNodes(far)
+	w.Run(2 * time.Second)
+	require.False(t, w.getRouter(replicas[0]).HasUsableRecord(far))
+	w.FilterDatagram = nil
+	w.Run(3 * time.Second)
+	for _, id := range replicas {
+		require.True(t, w.getRouter(id).HasUsableRecord(far), id)
+	}
+}
+
 func TestUnknownHandheldIsUnreachableOnlyAfterALookup(t *testing.T) {
 	w, outOfRange := newWideGrid(t, 1), handheld(2)
 	source := w.getRouter(w.findUninformedDrone(handheld(1)))

@@ -15,8 +15,6 @@ const (
 	// defaultVicinityCount is the number of nearest drones whose handhelds a drone follows by news. It bounds the news that a
 	// drone carries, whatever the size of the swarm. See journal/directory.md.
 	defaultVicinityCount = 160
-	// handoverRangeCount is the number of nearest drones from which a handheld comes by a handover.
-	handoverRangeCount = 24
 	// rankingInterval is the longest time for which the ranks of the drones are kept while the same drones are reachable.
 	rankingInterval = 5 * time.Second
 )
@@ -58,12 +56,10 @@ func (r *ring) getReplicas(handheld mesh.NodeID) (found replicas) {
 	return found
 }
 
-// isAmongNearest is also true for a drone that has never been reachable.
-func (r *ring) isAmongNearest(drone mesh.NodeID, count int) bool {
-	return int(drone) >= len(r.ranks) || int(r.ranks[drone]) < count
+// isInVicinity is also true for a drone that has never been reachable.
+func (r *ring) isInVicinity(drone mesh.NodeID) bool {
+	return int(drone) >= len(r.ranks) || int(r.ranks[drone]) < r.vicinityCount
 }
-
-func (r *ring) isInVicinity(drone mesh.NodeID) bool { return r.isAmongNearest(drone, r.vicinityCount) }
 
 // estimateHopCount assumes drones that are spread over an area. A route's distance is no measure of hops on a shared channel.
 func (r *ring) estimateHopCount(drone mesh.NodeID) float64 {
@@ -76,13 +72,7 @@ func (r *ring) estimateHopCount(drone mesh.NodeID) float64 {
 // updateRing follows the routes.
 func (d *directory) updateRing(now time.Duration) {
 	r, routes := &d.ring, d.routes
-	isChanged := len(r.drones) != routes.reachableCount
-	for _, id := range r.drones {
-		if !routes.isReachable(id) {
-			isChanged = true
-			d.registrar.hasLostNearDrone = d.registrar.hasLostNearDrone || r.isAmongNearest(id, handoverRangeCount)
-		}
-	}
+	isChanged := len(r.drones) != routes.reachableCount || slices.ContainsFunc(r.drones, func(id mesh.NodeID) bool { return !routes.isReachable(id) })
 	if !isChanged && now-r.rankingTime < rankingInterval {
 		return
 	}
