@@ -13,7 +13,7 @@ const (
 	// replicaCount is the number of rendezvous drones of a handheld.
 	replicaCount = 2
 	// defaultVicinityCount is the number of nearest drones whose handhelds a drone follows by news. It bounds the news that a
-	// drone carries, whatever the size of the swarm. See journal/directory.md.
+	// drone carries, whatever the size of the swarm. See journal/directory-lookup.md.
 	defaultVicinityCount = 160
 	// rankingInterval is the longest time for which the ranks of the drones are kept while the same drones are reachable.
 	rankingInterval = 5 * time.Second

@@ -26,7 +26,7 @@ type Tuning struct {
 	// ScopeHops has no effect. It is accepted so that configurations that set it still load.
 	ScopeHops int `yaml:"scope_hops"`
 	// VicinityDrones replaces defaultVicinityCount, unless it is 0. It is only for comparison: with 1, drones get
-	// no news, which saves its traffic and sends more datagrams by the rendezvous drones (journal/directory.md).
+	// no news, which saves its traffic and sends more datagrams by the rendezvous drones (journal/directory-lookup.md).
 	VicinityDrones uint16         `yaml:"vicinity_drones"`
 	Predict        predict.Tuning `yaml:"predict"`
 }

@@ -37,7 +37,7 @@ type coverage int
 
 const (
 	coverageGood   coverage = iota
-	coverageSingle          // the handheld has a link to one drone only
+	coverageSingle          // the handheld has only one drone in range
 	coverageNone            // no drone reports it any more
 	coverageCutOff          // its last drone is cut off, so it may still be served there
 )
