@@ -25,8 +25,8 @@ const (
 
 // The first byte of a datagram of protocolDirectory. A record is a handheld's index and its location.
 const (
-	kindRecords      byte = iota + 1 // records: an answer, or a notice of a change
-	kindRegistration                 // records, from their anchor to a rendezvous drone
+	kindRecords      byte = iota + 1 // records: an answer, a notice of a change, or the registration at the second rendezvous drone
+	kindRegistration                 // records, from their anchor to the first rendezvous drone
 	kindLookup                       // indexes of handhelds, to a rendezvous drone
 	kindNews                         // records that the neighbor passes on
 	kindUnreachable                  // a record, which may be unknown, for which a datagram could not be delivered
@@ -189,7 +189,7 @@ type batch struct {
 // getPayload returns the payload for drone, which starts with kind. It is valid until the next call.
 func (b *batches) getPayload(drone mesh.NodeID, kind byte) *wire.Buffer {
 	for index := range *b {
-		if current := &(*b)[index]; current.drone == drone && len(current.payload) < mesh.PacketPayloadBytes {
+		if current := &(*b)[index]; current.drone == drone && current.payload[0] == kind && len(current.payload) < mesh.PacketPayloadBytes {
 			return &current.payload
 		}
 	}
@@ -242,8 +242,7 @@ func (d *directory) readRecords(reader *wire.Reader, kind byte, origin mesh.Node
 		case kind == kindNews:
 			d.handleNews(id, origin, isOutdated)
 		default:
-			payload := answers.getPayload(origin, kindRecords)
-			*payload = d.appendRecord(*payload, id, now)
+			d.addRecord(&answers, origin, kindRecords, id, now)
 		}
 	}
 	d.sendBatches(answers, "route_answers")

@@ -151,8 +151,7 @@ func (d *directory) handleLookup(reader *wire.Reader, origin mesh.NodeID, now ti
 		if reader.Err() != nil || !d.canHaveRecord(id) {
 			continue
 		}
-		payload := answers.getPayload(origin, kindRecords)
-		*payload = d.appendRecord(*payload, id, now)
+		d.addRecord(&answers, origin, kindRecords, id, now)
 		if drones := watchers.Get(id); !d.isUsable(d.getLocation(id)) && !slices.Contains(drones, origin) {
 			watchers.Set(id, append(drones[max(0, len(drones)+1-maxWatcherCount):], origin))
 			watchers.Trim(maxWatchedCount, nil)
@@ -169,8 +168,7 @@ func (d *directory) notifyWatchers(now time.Duration) {
 		}
 		d.lookups.watchers.Delete(id)
 		for _, drone := range drones {
-			payload := all.getPayload(drone, kindRecords)
-			*payload = d.appendRecord(*payload, id, now)
+			d.addRecord(&all, drone, kindRecords, id, now)
 		}
 	}
 	d.sendBatches(all, "route_return_notices")

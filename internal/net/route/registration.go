@@ -8,25 +8,25 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/wire"
 )
 
-// An anchor registers a record when it changes and when its rendezvous drones do, until each has answered with the same
-// record. A refresh at a constant cost repairs what both drones lose afterwards.
+// An anchor registers a record when it changes and when its rendezvous drones do, until the first of them has answered with
+// the same record. A refresh at a constant cost repairs the second one, and what both lose afterwards.
 const (
 	// maxRegistrationCount bounds the datagrams of one review.
 	maxRegistrationCount = 24
 	// Registrations wait until the ring has been unchanged for ringSettlingTime, and at most for maxRegistrationDelay.
 	ringSettlingTime, maxRegistrationDelay = 2 * reviewInterval, 2 * time.Second
-	// An unanswered registration is repeated after minRegistrationTimeout, which doubles up to maxRegistrationTimeout.
-	minRegistrationTimeout, maxRegistrationTimeout = 3 * time.Second, 30 * time.Second
+	// An unanswered registration is repeated after minRegistrationTimeout, which doubles three times.
+	minRegistrationTimeout = 4 * time.Second
 	// The refresh spends one hop of one registration per refreshHopInterval, and passes a record at most once per minRefreshPeriod.
 	refreshHopInterval, minRefreshPeriod = time.Second, 20 * time.Second
 )
 
 // registration is the state of a record at its anchor. The zero value is unregistered.
 type registration struct {
-	replicas    replicas // to which it was sent in its present state
-	hasAnswered [replicaCount]bool
-	sendCount   uint8
-	retryTime   int32 // in locationTimeUnit
+	replicas   replicas // to which it was sent in its present state
+	isAnswered bool     // by the first of replicas
+	sendCount  uint8
+	retryTime  int32 // in locationTimeUnit
 }
 
 // registrar is the state of an anchor's registrations.
@@ -49,21 +49,10 @@ func (d *directory) publishRecord(id mesh.NodeID, known *record) {
 	}
 }
 
-// relocate replaces the rendezvous drones, and keeps the answer of one that remains.
-func (r *registration) relocate(current replicas) {
-	previous := *r
-	*r = registration{replicas: current}
-	for index, replica := range current {
-		previousIndex := slices.Index(previous.replicas[:], replica)
-		r.hasAnswered[index] = previousIndex >= 0 && previous.hasAnswered[previousIndex]
-	}
-}
-
 // confirmRegistration takes the record that the drone origin has sent to the anchor of r.
 func (r *record) confirmRegistration(origin mesh.NodeID, observed location) {
-	index := slices.Index(r.registration.replicas[:], uint16(origin))
-	if index >= 0 && observed.anchor == r.anchor && observed.isAbsent == r.isAbsent {
-		r.registration.hasAnswered[index] = true
+	if uint16(origin) == r.registration.replicas[0] && observed.anchor == r.anchor && observed.isAbsent == r.isAbsent {
+		r.registration.isAnswered = true
 	}
 }
 
@@ -76,35 +65,42 @@ func (d *directory) sendRegistrations(now time.Duration) {
 	d.selectRefresh(now)
 	var all batches
 	for _, id := range r.anchored {
-		state := &d.getRecord(id).registration
-		if current := d.ring.getReplicas(id); current != state.replicas {
-			state.relocate(current)
+		if len(all) < maxRegistrationCount {
+			d.advanceRegistration(&all, id, now)
 		}
-		if !slices.Contains(state.hasAnswered[:], false) || state.sendCount > 0 && toLocationTime(now) < state.retryTime || len(all) >= maxRegistrationCount {
-			continue
-		}
-		for index, replica := range state.replicas {
-			if !state.hasAnswered[index] {
-				state.hasAnswered[index] = mesh.NodeID(replica) == d.routes.self
-				d.addRegistration(&all, mesh.NodeID(replica), id, now)
-			}
-		}
-		const maxDoublingCount = 4
-		state.retryTime = toLocationTime(now + min(minRegistrationTimeout<<state.sendCount, maxRegistrationTimeout))
-		state.sendCount = min(state.sendCount+1, maxDoublingCount)
 	}
 	for _, id := range r.retracted {
 		for _, replica := range d.ring.getReplicas(id) {
-			d.addRegistration(&all, mesh.NodeID(replica), id, now)
+			d.addRecord(&all, mesh.NodeID(replica), kindRecords, id, now)
 		}
 	}
 	r.retracted = nil
 	d.sendBatches(all, "route_registrations")
 }
 
-func (d *directory) addRegistration(all *batches, drone, id mesh.NodeID, now time.Duration) {
+// advanceRegistration adds the datagrams that are due for the record of id.
+func (d *directory) advanceRegistration(all *batches, id mesh.NodeID, now time.Duration) {
+	state, current := &d.getRecord(id).registration, d.ring.getReplicas(id)
+	previous, isOverdue := state.replicas, !state.isAnswered && toLocationTime(now) >= state.retryTime
+	if current[0] != previous[0] {
+		*state = registration{isAnswered: mesh.NodeID(current[0]) == d.routes.self}
+	}
+	if current[0] != previous[0] || isOverdue {
+		const maxDoublingCount = 3
+		d.addRecord(all, mesh.NodeID(current[0]), kindRegistration, id, now)
+		state.retryTime = toLocationTime(now + minRegistrationTimeout<<state.sendCount)
+		state.sendCount = min(state.sendCount+1, maxDoublingCount)
+	}
+	if isOverdue || !slices.Contains(previous[:], current[1]) {
+		d.addRecord(all, mesh.NodeID(current[1]), kindRecords, id, now)
+	}
+	state.replicas = current
+}
+
+// addRecord adds the record of id to the datagram of kind for drone, unless that is this drone.
+func (d *directory) addRecord(all *batches, drone mesh.NodeID, kind byte, id mesh.NodeID, now time.Duration) {
 	if drone != d.routes.self {
-		payload := all.getPayload(drone, kindRegistration)
+		payload := all.getPayload(drone, kind)
 		*payload = d.appendRecord(*payload, id, now)
 	}
 }

@@ -97,7 +97,7 @@ func TestLostRegistrationsAreRepeated(t *testing.T) {
 	w.Run(2 * time.Second)
 	require.False(t, w.getRouter(replicas[0]).HasUsableRecord(far))
 	w.FilterDatagram = nil
-	w.Run(3 * time.Second)
+	w.Run(4 * time.Second)
 	for _, id := range replicas {
 		require.True(t, w.getRouter(id).HasUsableRecord(far), id)
 	}
