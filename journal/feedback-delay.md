@@ -9,7 +9,7 @@ the partner delivered after 1 s, the sender after 3 s, and custody verified each
 
 | Part | Why |
 |---|---|
-| One estimate for each node: the mean plus four deviations of the time from a push to its receipt, up to 5 s | A drone has 33 samples a second, and a recipient has two. With near and far recipients mixed, four deviations still cover about 97% |
+| One estimate for each node: the mean plus four deviations of the time from a push to its receipt, up to 10 s | A drone has 33 samples a second, and a recipient has two. With near and far recipients mixed, four deviations still cover about 97% |
 | No sample from a receipt that answers an announcement or a request, and none above twice the timeout | Each would contain a timeout, so losses or a paused recipient would raise the estimate without limit |
 | A second estimate for urgent messages | Links do not hold them. Half of the ordinary timeout, as before, would have been 2 s |
 | Drones state their timeout in one byte of each report and offer | A handheld pushes almost nothing itself. It needs the figure for its own backup delivery, its submissions, requests and stream checks |
@@ -31,6 +31,9 @@ With ed1f4b34 the link's acknowledgements prove life on a contended channel, and
 
 **Wrong guess.** I first sent every second repeated ping as an urgent datagram, so that holds could not cause a false verdict and the limit of 3.4 s would stay. An urgent datagram is a frame of its own on each hop.
 Congestion thus caused pings, which caused congestion, and the repairs did not fall. The pings are ordinary control traffic again, and the verdict takes about 4 s on a loaded mesh.
+
+**The limit was 5 s at first.** On a saturated mesh (`wifi.yaml` with 150 jobs and 2,500 messages a second for 14 s, seeds 2 and 3, 54b23d09), 10 s cut the announcements from 11,347 and 12,587 to 6,695 and 6,515.
+The messages delivered within 8 s of the end rose from 29,069 and 28,628 to 31,307 and 30,391.
 
 **Not built.** A timeout for each recipient from its path cost. About 3% of the messages on 150 drones still get a needless announcement of 24 bytes, which is under 1% of the mesh's bytes.
 Stream checks and run witnesses needed no change: only a message that is over 10 s old causes a check, and a run costs one datagram for each of its first six drones.

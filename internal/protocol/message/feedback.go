@@ -10,10 +10,10 @@ import (
 // that follows only the node's own links would then repeat every message. So each holder measures that feedback delay. A handheld
 // sends too few messages for a measurement, and takes it from the drones' reports and offers. See journal/feedback-delay.md.
 const (
-	// maxFeedbackTimeout keeps a backup's first announcement within the recipient's blockedTimeout.
-	maxFeedbackTimeout = maxRetryInterval
+	// maxFeedbackTimeout keeps the partner's first announcement within the recipient's blockedTimeout.
+	maxFeedbackTimeout = 10 * time.Second
 	// feedbackLifetime ends an estimate without new samples, so that a past congestion delays no retry.
-	feedbackLifetime = 10 * time.Second
+	feedbackLifetime = maxFeedbackTimeout
 )
 
 // feedbackDelay is a node's knowledge of the time from a push to its receipt. One estimate covers all destinations, because

@@ -61,7 +61,7 @@ func (d *dispatcher) getRetrySpacing() time.Duration {
 	if delay := d.getPath().heldDelay; delay == 0 || d.Self.ID.IsDrone() {
 		return delay
 	}
-	return senderTimeoutCount * d.getFeedbackTimeout(false)
+	return min(senderTimeoutCount*d.getFeedbackTimeout(false), maxProbeInterval)
 }
 
 // takeRetryToken reports whether the node's retry budget allows a retry now. A reply returns the token.

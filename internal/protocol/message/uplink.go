@@ -260,7 +260,7 @@ func (s *sender) handleSubmitTimer(m *outgoing) {
 		isInOnlyLink = !m.isUrgent && len(s.network.GetDroneLinks()) == 1 && s.network.HasUnacknowledged(m.custodian, mesh.ClassMessage, m.flight.startedAt)
 	}
 	if !m.isUrgent {
-		timeout = max(timeout, s.getFeedbackTimeout(false))
+		timeout = max(timeout, min(s.getFeedbackTimeout(false), maxPathTimeout)) // the drone is at most a few hops away
 	}
 	if m.allowsPostponement {
 		timeout += slowCopyDelay + 2*m.reportedWait
