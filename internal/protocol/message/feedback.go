@@ -45,8 +45,9 @@ func (f *feedbackDelay) selectEstimate(isUrgent bool, now time.Duration) *expiri
 func (p *port) getFeedbackTimeout(isUrgent bool) time.Duration {
 	now := p.Clock.Now()
 	timeout := p.feedback.selectEstimate(isUrgent, now).GetTimeout()
-	if !isUrgent {
-		timeout = max(timeout, mesh.LongPathDelayCount*p.getPath().heldDelay)
+	if heldDelay := p.getPath().heldDelay; !isUrgent && heldDelay > 0 {
+		// Most recipients are near, so four deviations miss the farthest 4%. A shared channel delays far more than it loses.
+		timeout = max(timeout*3/2, mesh.LongPathDelayCount*heldDelay)
 	}
 	if !isUrgent && now-p.feedback.reportedAt <= feedbackLifetime {
 		timeout = max(timeout, p.feedback.reported)
