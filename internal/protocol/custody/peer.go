@@ -18,7 +18,8 @@ const (
 	minPingInterval, maxPingInterval = 60 * time.Millisecond, 400 * time.Millisecond
 	slowPingInterval                 = 200 * time.Millisecond
 	// On a contended mesh, the pings of a verdict span about seven delays of one hop, which counts as at most maxHeldDelay.
-	maxHeldDelay = 2 * time.Second
+	// Unless the mesh is congested too, they are at most maxHeldPingInterval apart, so that the repair ends within its 5 s.
+	maxHeldDelay, maxHeldPingInterval = 2 * time.Second, 270 * time.Millisecond
 	// maxPathDelay keeps a round trip within the deadPingCount pings of a far peer.
 	maxPathDelay = 15 * time.Second
 	// suspectPingCount replaces a peer for the copies that it has not confirmed, unless its link is congested or the mesh is contended.
@@ -177,7 +178,7 @@ func (t *copyTable) pingIfDue(p *peer, now time.Duration) {
 	case heldDelay > 0 && isRouted && (missedCount > 0 || p.isTrusted(p.Incarnation, now)):
 		interval = idlePingDelay // several pings are in flight, and the next reveals a restart soon
 	case isLinked || t.config.Topology.IsReachable(p.ID):
-		interval = max(interval, heldDelay*3/4)
+		interval = max(interval, min(heldDelay*3/4, maxHeldPingInterval), heldDelay-maxHeldPingInterval)
 	}
 	if isRouted {
 		interval *= farPingFactor
@@ -186,7 +187,7 @@ func (t *copyTable) pingIfDue(p *peer, now time.Duration) {
 		t.config.Environment.WakeBy(dueAt)
 		return
 	}
-	if link.Hold > 0 && missedCount > 0 && t.config.Network.HasUnacknowledged(p.ID, mesh.ClassControl, p.pingedAt) {
+	if link.Hold > 0 && missedCount > 0 && !link.IsSuspect && t.config.Network.HasUnacknowledged(p.ID, mesh.ClassControl, p.pingedAt) {
 		return // the link still has the latest ping, and breaks if the peer is dead
 	}
 	t.sendPing(p.ID)
