@@ -30,12 +30,15 @@ These are `wifi.yaml` with 5,000 messages a second and no jobs, seed 1, while th
 With ed1f4b34 the link's acknowledgements prove life on a contended channel, and surveys wait for a long path. On the working mesh of 7ee91bdb, 3,500 messages a second cause 59 pings a second in the whole swarm.
 
 **Wrong guess.** I first sent every second repeated ping as an urgent datagram, so that holds could not cause a false verdict and the limit of 3.4 s would stay. An urgent datagram is a frame of its own on each hop.
-Congestion thus caused pings, which caused congestion, and the repairs did not fall. The pings are ordinary control traffic again, and the verdict takes about 4 s on a loaded mesh.
+Congestion thus caused pings, which caused congestion, and the repairs did not fall. The pings are ordinary control traffic again, and the verdict takes 3.5 s on a loaded mesh, and longer only on a congested one.
 
 **The limit was 5 s at first.** On a saturated mesh (`wifi.yaml` with 150 jobs and 2,500 messages a second for 14 s, seeds 2 and 3, 54b23d09), 10 s cut the announcements from 11,347 and 12,587 to 6,695 and 6,515.
 The messages delivered within 8 s of the end rose from 29,069 and 28,628 to 31,307 and 30,391.
 
-**Not built.** A timeout for each recipient from its path cost. About 3% of the messages on 150 drones still get a needless announcement of 24 bytes, which is under 1% of the mesh's bytes.
+**A contended channel adds half to the estimate.** At 100 jobs and 1,667 messages a second (12 s, seeds 2 and 3, 369bbdcf), that cut the announcements from 649 and 804 to 355 and 344, and message p99 from 2,922 and 3,554 ms to 2,914 and 3,205.
+The cost is that the one message in 20,000 that is really lost waits up to 10 s.
+
+**Not built.** A timeout for each recipient from its path cost, which would repeat a lost message to a near recipient sooner.
 Stream checks and run witnesses needed no change: only a message that is over 10 s old causes a check, and a run costs one datagram for each of its first six drones.
 
 `partnerDelay` (0.7 s) and the sender's 3 s remain as lower limits, so fast links behave as before. The new durations are `feedbackLifetime`, `maxFeedbackTimeout` and `maxHeldDelay`. There is no new packet type.

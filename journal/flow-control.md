@@ -33,6 +33,16 @@ These are 5,000 messages a second on `wifi-two-radio.yaml` for 14 s without jobs
 
 Without a limit the mesh relays less, and delivers more only because near messages pass far ones. 5,000 messages a second on `three_radio` were healthy at 65% busy, so the limit is **72%, and 55% for a backlog**.
 
+I suspected that the backlog's limits starve a mesh that has recovered. They do not. These are `wifi.yaml` with 150 jobs and 2,500 messages a second for 16 s and a drain of 6 s, seed 901, at 369bbdcf.
+
+| Wait and busy limits; for a backlog | Delivered of 40,000 | Jobs on time | Urgent p99, s |
+|---|---|---|---|
+| **200 ms, 72%; 30 ms, 55%** | 23,344 | 97.8% | 1.4 |
+| 200 ms, 72%; 100 ms, 66% | 22,797 | 97.8% | 1.7 |
+| 100 ms, 62% for both | 21,607 | 99.2% | 1.1 |
+
+The last is better for jobs, but a healthy mesh at 100 jobs and 1,667 messages a second is already 57 to 60% busy.
+
 ## Retries
 
 With the window closed, `wifi-overload.yaml` still sent 2,607 announcements and 1,713 probes a second, because the retry budget allows 64 for each drone and 8 for each handheld. On a contended channel a drone now leaves the delay of one hop between

@@ -42,7 +42,7 @@ that the drone has delivered and may still lose, and it confirms nothing but rec
 | The first relay keeps the second copy | A postponed message has crossed that link before it is copied. Only far messages get a copy, and it is one of their 7 to 13 hops |
 | Shorter headers | Each hop carries about 276 bytes of body, 76 of envelope, 57 of routing header and 77 of receipt. Dropping the second encryption of a delivery and every redundant field would save an estimated 11%, and would end the authentication of offers |
 | Joining the receipts of one drone's handhelds | A pair of distant drones has one receipt in 10 s |
-| Partners among near neighbors | The mesh now selects only four to six near links, and custody already chooses among those |
+| Partners among near neighbors | The mesh now selects only four to six near links, and custody already chooses among those. Preferring the fastest of them changed nothing: message p99 2,913 and 3,552 ms instead of 2,922 and 3,554, at 100 jobs and 1,667 messages a second on `wifi.yaml`, seeds 2 and 3 |
 
 With all layers at 52c4f622, `wifi-small.yaml` at its full load for 20 s takes 5.85 and 5.76 frames for each message on the seeds 2 and 3. That count includes beacons, retries and the signals of jobs.
 The change adds one duration, `maxCopyDelay`, and one flag in a submission.
