@@ -10,6 +10,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Custody: each copy looks after itself](custody.md)
 - [Holder sets: a distant third copy, and one deletion rule](holder-sets.md)
 - [Repair lanes](repair-lanes.md)
+- [Third copies on a contended mesh](third-copies-on-wifi.md)
 - [Proof of life, and fewer heuristics in custody](proof-of-life.md)
 - [Placement and admission](placement.md)
 - [Admission that tells the truth](job-admission.md)
@@ -81,6 +82,9 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [A person as the unit of messaging](message-persons.md)
 - [A message window that counts load](message-window.md)
 - [Slowing ordinary messages, and not transmitting during the sync](message-throttle.md)
+- [End-to-end flow control on a shared channel](flow-control.md)
+- [Timeouts that follow the feedback delay](feedback-delay.md)
+- [Fewer datagrams and frames for each message](postponed-copies.md)
 - [A finding travels ahead of its pictures](attachments.md)
 - [What a message costs](message-cost.md)
 - [Switching off the heuristics of messages, custody and routing](message-ablation.md)
