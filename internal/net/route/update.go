@@ -35,6 +35,8 @@ const (
 	recentListAge = holdTime + 2*refreshInterval
 	// maxListedMoveM bounds the error of a listed position, so that two drones that seem 5 km apart are over 4 km apart.
 	maxListedMoveM = 400
+	// Beyond maxUrgentDistance from its origin, an urgent list travels as an ordinary one, unless it changes who is reachable.
+	maxUrgentDistance = 32 * hopDistance
 	// maxUpdateBytes leaves room for other datagrams in the queue of mesh.ClassControl.
 	maxUpdateBytes = 8 << 10
 )
@@ -194,7 +196,7 @@ func (u *updater) renewOwnList(now time.Duration) {
 
 // floodList stores l, and queues it for the neighbors other than from.
 func (u *updater) floodList(origin mesh.NodeID, l linkList, from *neighbor, now time.Duration) {
-	isUrgent := l.isUrgent || !u.routes.isReachable(origin)
+	isUrgent := !u.routes.isReachable(origin) || l.isUrgent && (origin == u.routes.self || u.routes.routes[origin].distance <= maxUrgentDistance)
 	u.setList(origin, l, now)
 	for _, n := range u.neighbors.drones {
 		if n != from {
@@ -210,7 +212,11 @@ func (u *updater) runTimers(now time.Duration) {
 		u.renewOwnList(now)
 	}
 	if now >= u.computeTime {
+		previousCount := u.routes.reachableCount
 		u.computeRoutes(now)
+		for _, n := range u.neighbors.drones {
+			n.isUrgentDue = n.isUrgentDue || n.hasDueList && u.routes.reachableCount != previousCount
+		}
 	}
 	for _, n := range u.neighbors.drones {
 		age := now - n.updateTime

@@ -66,9 +66,11 @@ func (r *meshRadio) getSettings(surroundings route.MeshSurroundings) radio.Setti
 	t := r.tuning
 	settings := radio.Settings{
 		Channel: cmp.Or(t.Channel, r.channel.Number), WidthMHz: cmp.Or(t.WidthMHz, r.channel.MaxWidthMHz), PowerDBm: cmp.Or(t.PowerDBm, r.channel.MaxPowerDBm),
-		RTSThresholdBytes: cmp.Or(t.RTSThresholdBytes, wideRTSThresholdBytes), MinSignalDBm: t.MinSignalDBm, Windows: getMeshWindows(surroundings.HeardCount),
+		RTSThresholdBytes: cmp.Or(t.RTSThresholdBytes, wideRTSThresholdBytes), MinSignalDBm: t.MinSignalDBm,
 	}
-	if settings.WidthMHz == 20 {
+	isNarrow := settings.WidthMHz == 20
+	settings.Windows = getMeshWindows(surroundings.HeardCount, isNarrow)
+	if isNarrow {
 		settings.RTSThresholdBytes = cmp.Or(t.RTSThresholdBytes, narrowRTSThresholdBytes)
 	}
 	neededClass := math.Ceil((surroundings.MaxRangeMetres + rangeMarginMetres) / radio.CoverageClassM)
@@ -88,13 +90,17 @@ func (r *meshRadio) getSettings(surroundings route.MeshSurroundings) radio.Setti
 }
 
 // getMeshWindows returns contention windows in proportion to heardCount, so that the frames on the air at once do not grow with it.
-func getMeshWindows(heardCount int) [radio.CategoryCount]radio.ContentionWindow {
+func getMeshWindows(heardCount int, isNarrow bool) [radio.CategoryCount]radio.ContentionWindow {
 	slots := uint16(1) << bits.Len(uint(min(max(slotsPerDrone*heardCount, minBatchSlots), maxBatchSlots)-1))
 	getWindow := func(minSlots, maxSlots uint16) radio.ContentionWindow {
 		return radio.ContentionWindow{Min: max(minSlots, 16) - 1, Max: max(maxSlots, 64) - 1}
 	}
+	voice, video := getWindow(slots/32, slots/8), getWindow(slots/8, slots)
+	if isNarrow { // probes and acknowledgements of hidden senders would destroy its long frames, and so cause more probes
+		voice, video = getWindow(slots/4, 2*slots), getWindow(slots/2, 4*slots)
+	}
 	return [...]radio.ContentionWindow{
-		radio.CategoryVoice: getWindow(slots/32, slots/8), radio.CategoryVideo: getWindow(slots/8, slots),
+		radio.CategoryVoice: voice, radio.CategoryVideo: video,
 		radio.CategoryBestEffort: getWindow(slots, 4*slots), radio.CategoryBackground: getWindow(slots/8, slots/2),
 	}
 }

@@ -1,7 +1,6 @@
 package routing
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"math/rand/v2"
@@ -107,7 +106,7 @@ func MeasureMesh(config simulator.Config, datagramsPerSecond float64) (MeshResul
 
 // sampleDrones finds the running drones and their nearest ones, and records their links, routes and surveys.
 func (w *meshStudy) sampleDrones() {
-	positions := map[mesh.NodeID]geo.Point{}
+	positions := make([]geo.Point, w.Scenario.GetDroneCount()+1) // by drone ID
 	w.drones, w.stopped, w.nearest = w.drones[:0], w.stopped[:0], w.nearest[:0]
 	for index := range w.Scenario.GetDroneCount() {
 		if id := mesh.DroneID(index); w.IsRunning(id) {
@@ -116,14 +115,22 @@ func (w *meshStudy) sampleDrones() {
 			w.stopped = append(w.stopped, id)
 		}
 	}
-	sortByDistance := func(p geo.Point) []mesh.NodeID {
-		return slices.SortedFunc(slices.Values(w.drones), func(a, b mesh.NodeID) int {
-			return cmp.Compare(positions[a].Sub(p).Length(), positions[b].Sub(p).Length())
-		})
+	findNearest := func(p geo.Point, count int) (nearest []mesh.NodeID) {
+		var distances []float64
+		for _, id := range w.drones {
+			distance := positions[id].Distance(p)
+			if index, _ := slices.BinarySearch(distances, distance); index < count {
+				distances, nearest = slices.Insert(distances, index, distance), slices.Insert(nearest, index, id)
+			}
+		}
+		return nearest[:min(count, len(nearest))]
 	}
-	w.post = sortByDistance(geo.Point{X: w.Scenario.CommandPost.At[0], Y: w.Scenario.CommandPost.At[1]})[0]
+	if len(w.drones) == 0 {
+		return
+	}
+	w.post = findNearest(geo.Point{X: w.Scenario.CommandPost.At[0], Y: w.Scenario.CommandPost.At[1]}, 1)[0]
 	for _, id := range w.drones {
-		w.nearest = append(w.nearest, sortByDistance(positions[id])[1:min(nearestCount+1, len(w.drones))])
+		w.nearest = append(w.nearest, findNearest(positions[id], nearestCount+1)[1:])
 		router := w.GetStack(id).Router
 		links := router.GetDroneLinks()
 		w.sampleCount, w.linkCount, w.pairCount = w.sampleCount+1, w.linkCount+len(links), w.pairCount+len(w.drones)
@@ -148,6 +155,9 @@ func (w *meshStudy) sampleDrones() {
 }
 
 func (w *meshStudy) sendMeshProbe() {
+	if len(w.drones) < 2 {
+		return
+	}
 	index := w.random.IntN(len(w.drones))
 	p := meshProbe{probe: probe{sendTime: w.Now()}, origin: w.drones[index], class: mesh.ClassMessage}
 	switch share := w.random.Float64(); {
