@@ -56,7 +56,7 @@ func newDroneRole(config Config, neighbors *neighborTable, forwarder *forwarder)
 			reachableCount: 1, sequence: uint8(environment.Random.Uint32()),
 		},
 	}
-	d.topology = newTopology(neighbors, &d.routes, config.MeshRadio)
+	d.topology = newTopology(neighbors, &d.routes, &d.updater.linkGraph, config.MeshRadio)
 	d.updater = updater{linkGraph: linkGraph{routes: &d.routes}, neighbors: neighbors, topology: &d.topology, handleNewContact: d.directory.requestVicinity}
 	config.Link.SetMeshFilter(d.filterBeacon)
 	d.directory.start(config, neighbors, forwarder, &d.routes)

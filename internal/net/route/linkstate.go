@@ -165,6 +165,37 @@ func (g *linkGraph) computeDistances(metrics []metric, source mesh.NodeID, exclu
 	return metrics
 }
 
+// getLinkRank orders the links alike at all drones that have the same lists. isListed is false unless both ends list the link.
+func (g *linkGraph) getLinkRank(a, b uint16) (rank uint64, isListed bool) {
+	findDistance := func(from, to uint16) uint16 {
+		links := g.getList(mesh.NodeID(from)).links
+		if index := slices.IndexFunc(links, func(listed listedLink) bool { return listed.id == to }); index >= 0 {
+			return links[index].distance
+		}
+		return 0
+	}
+	forward, backward := findDistance(a, b), findDistance(b, a)
+	return uint64(max(forward, backward))<<32 | uint64(min(a, b))<<16 | uint64(max(a, b)), forward != 0 && backward != 0
+}
+
+// isInSpanningTree reports whether no path of links with lower ranks replaces this drone's link to the drone id. Such a link never
+// ends while it works, so drones that decide at the same time cannot each rely on a link that another one ends.
+func (g *linkGraph) isInSpanningTree(id mesh.NodeID) bool {
+	limit, isListed := g.getLinkRank(uint16(g.routes.self), uint16(id))
+	if !isListed {
+		return true
+	}
+	isVisited, queue := make([]bool, len(g.lists)), []uint16{uint16(g.routes.self)}
+	for isVisited[g.routes.self] = true; len(queue) > 0 && !isVisited[id]; queue = queue[1:] {
+		for _, listed := range g.lists[queue[0]].links {
+			if rank, isListed := g.getLinkRank(queue[0], listed.id); isListed && rank < limit && !isVisited[listed.id] {
+				isVisited[listed.id], queue = true, append(queue, listed.id)
+			}
+		}
+	}
+	return !isVisited[id]
+}
+
 // distanceHeap is a binary min-heap by distance. container/heap would allocate for each entry.
 type distanceHeap []listedLink
 

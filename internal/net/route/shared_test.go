@@ -124,7 +124,7 @@ func TestSparseSwarmUsesItsLongLinks(t *testing.T) {
 	for _, p := range newSquare(4, 0.15) {
 		clusters = append(clusters, p.Add(geo.Point{X: 4}))
 	}
-	for name, positions := range map[string][]geo.Point{"line": line, "clusters": clusters} {
+	for name, positions := range map[string][]geo.Point{"line": line, "clusters": clusters, "small clusters": clusters[4:28], "unequal clusters": clusters[7:]} {
 		w := newWiFiSwarm(t, positions)
 		for range 20 {
 			w.Run(time.Second)

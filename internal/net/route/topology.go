@@ -98,6 +98,7 @@ type heardDrone struct {
 type topology struct {
 	neighbors    *neighborTable
 	routes       *routeTable
+	graph        *linkGraph
 	radio        MeshRadio // may be nil
 	referenceDBm float64
 	twoHopDBm    float64       // the signal of a link that costs two hops
@@ -108,12 +109,12 @@ type topology struct {
 	ranking []*heardDrone // strongest first, as of the latest review
 }
 
-func newTopology(neighbors *neighborTable, routes *routeTable, meshRadio MeshRadio) topology {
+func newTopology(neighbors *neighborTable, routes *routeTable, graph *linkGraph, meshRadio MeshRadio) topology {
 	powerDBm := float64(defaultMeshPowerDBm)
 	if meshRadio != nil {
 		powerDBm = meshRadio.GetPowerDBm()
 	}
-	return topology{neighbors: neighbors, routes: routes, radio: meshRadio, referenceDBm: powerDBm - referenceLossDB, twoHopDBm: powerDBm - referenceLossDB + twoHopMarginDB}
+	return topology{neighbors: neighbors, routes: routes, graph: graph, radio: meshRadio, referenceDBm: powerDBm - referenceLossDB, twoHopDBm: powerDBm - referenceLossDB + twoHopMarginDB}
 }
 
 func (t *topology) getHeard(id mesh.NodeID) *heardDrone {
@@ -196,7 +197,6 @@ func (t *topology) isWanted(n *neighbor) bool {
 }
 
 // countReplacements returns the number of other neighbors whose link and whose route to the drone id are both shorter than limit.
-// A link thus ends only in favor of shorter ones, so no set of simultaneous decisions splits the mesh.
 func (t *topology) countReplacements(id mesh.NodeID, limit float64) (count int) {
 	for n := range t.routes.listAdvertisers {
 		if m := n.getMetric(id); n.id != id && m.isValid && float64(max(n.linkDistance, int(m.distance))) < limit {
@@ -206,15 +206,10 @@ func (t *topology) countReplacements(id mesh.NodeID, limit float64) (count int) 
 	return count
 }
 
-// hasDetour reports whether another neighbor has a route to the drone id that does not lead back, and is at most limit long from here.
+// hasDetour reports whether the route to the drone id through another neighbor is at most limit long.
 func (t *topology) hasDetour(id mesh.NodeID, limit int) bool {
 	for n := range t.routes.listAdvertisers {
-		m := n.getMetric(id)
-		if n.id == id || !m.isValid || n.linkDistance+int(m.distance) > limit {
-			continue
-		}
-		// Of two drones that are about equally far, only one relies on the other.
-		if excess := int(m.distance) - int(t.routes.routes[id].distance); excess < -n.linkDistance/2 || excess < n.linkDistance/2 && n.id < t.routes.self {
+		if m := n.getMetric(id); n.id != id && m.isValid && n.linkDistance+int(m.distance) <= limit {
 			return true
 		}
 	}
@@ -296,6 +291,9 @@ func (t *topology) isNeeded(h *heardDrone, strongerCount int, now time.Duration)
 	if h.isNearby && (hasSession && strongerCount < maxWantedCount || strongerCount < bootLinkCount) && t.countReplacements(h.id, float64(t.getDistance(h))*costHysteresis) < replacementCount {
 		return true
 	}
+	if h.isNearby && len(t.routes.held) > 0 && len(t.neighbors.drones) < replacementCount && t.graph.findUsable(h.id) != nil {
+		return true // blockages have left no detour
+	}
 	return h.neededTime != mesh.Never && now-h.neededTime >= bridgeDelay+bridgeDelayPerHop*time.Duration(t.getDistance(h))/hopDistance
 }
 
@@ -319,9 +317,9 @@ func (t *topology) reviewWantedLink(h *heardDrone, strongerCount int, now time.D
 	}
 	distance := t.getDistance(h)
 	count := t.countReplacements(h.id, float64(distance)/costHysteresis)
-	if h.isNearby && strongerCount <= maxWantedCount {
-		h.isWanted = count < replacementCount
-	} else {
-		h.isWanted = count == 0 && !t.hasDetour(h.id, distance*(maxStretch+1)/2+stretchAllowance/2)
+	isReplaced := count >= replacementCount
+	if !h.isNearby || strongerCount > maxWantedCount {
+		isReplaced = count > 0 || t.hasDetour(h.id, distance*(maxStretch+1)/2+stretchAllowance/2)
 	}
+	h.isWanted = !isReplaced || t.graph.isInSpanningTree(h.id)
 }

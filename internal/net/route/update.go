@@ -14,6 +14,7 @@ import (
 const (
 	flagWanted       = 1 << iota // the sender wants the link
 	flagListsRequest             // the sender had no route to the receiver, and needs all its lists
+	flagHolding                  // the sender holds a broken link
 )
 
 const (
@@ -44,6 +45,7 @@ const (
 // linkSelection is the state of the exchange of updates with one neighboring drone.
 type linkSelection struct {
 	isSelected        bool
+	isHolding         bool          // flagHolding of its latest update
 	hasSignalDistance bool          // linkDistance follows from the signal
 	requestEndTime    time.Duration // until which the neighbor wants the link
 
@@ -109,6 +111,9 @@ func (u *updater) isWantedByEitherEnd(n *neighbor, now time.Duration) bool {
 func (u *updater) selectIfWanted(n *neighbor, now time.Duration) {
 	if !n.isSelected && u.isWantedByEitherEnd(n, now) {
 		u.selectLink(n, now)
+		if n.isHolding || len(u.routes.held) > 0 {
+			u.listTime = now // the link may be the only detour
+		}
 		u.countEvent("route_links_selected")
 	}
 }
@@ -236,6 +241,9 @@ func (u *updater) sendUpdate(n *neighbor, now time.Duration) {
 	if u.topology.isWanted(n) {
 		flags |= flagWanted
 	}
+	if len(u.routes.held) > 0 {
+		flags |= flagHolding
+	}
 	if n.needsLists {
 		flags |= flagListsRequest
 	}
@@ -264,6 +272,7 @@ func (u *updater) handleUpdate(n *neighbor, data []byte, now time.Duration) {
 	if !u.neighbors.isShared {
 		u.start(now)
 	}
+	n.isHolding = flags&flagHolding != 0
 	if n.requestEndTime = now; flags&(flagWanted|flagListsRequest) != 0 {
 		n.requestEndTime += requestLifetime
 	}
