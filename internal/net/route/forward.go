@@ -143,8 +143,10 @@ func (f *forwarder) selectNextHop(q query, now time.Duration) hop {
 			// Up to one hop of the link's weakness is disregarded, since a relay doubles the packets.
 			directCost = f.neighbors.getSendingCost(direct, &f.query, now) - min(f.neighbors.getLinkCost(direct, now)-1, 1)
 		}
-		if !direct.isSelected && q.destination.IsDrone() && q.class != mesh.ClassUrgent {
-			directCost = math.Inf(1) // a frame of its own costs more than a place in those of the selected links
+		// A frame of its own costs more than a place in those of the selected links, and often fails on a long link.
+		const maxUnselectedCost = 6
+		if !direct.isSelected && q.destination.IsDrone() && (q.class != mesh.ClassUrgent || directCost > maxUnselectedCost) {
+			directCost = math.Inf(1)
 		}
 		if q.class == mesh.ClassBulk || directCost <= 2 { // no relay costs less
 			return hop{next: direct}

@@ -1,6 +1,8 @@
 package route
 
 import (
+	"time"
+
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/net/link"
 )
@@ -11,6 +13,13 @@ func (h *linkHandler) HandleStalled(stalled *link.Neighbor, class mesh.Class, da
 		return false
 	}
 	now := h.forwarder.environment.Clock.Now()
+	if class == mesh.ClassUrgent && stalled.Peer.ID.IsDrone() {
+		// An obstacle often blocks several links, which the datagram would otherwise find one after another.
+		const maxSilence = 200 * time.Millisecond
+		for _, n := range h.drones {
+			n.link.Monitor(maxSilence)
+		}
+	}
 	q := query{destination: stalled.Peer.ID, class: class}
 	if data[0] == kindRelayed {
 		e, _ := readEnvelope(data[1:], h.trace[:0], now) // this node encoded it

@@ -89,6 +89,7 @@ func (u *updater) start(now time.Duration) {
 	for _, n := range u.neighbors.linkedDrones {
 		u.neighbors.setSelected(n, false)
 		n.metrics = nil
+		u.topology.updateLinkDistance(n, now)
 		u.selectIfWanted(n, now)
 	}
 }
@@ -110,6 +111,8 @@ func (u *updater) isWantedByEitherEnd(n *neighbor, now time.Duration) bool {
 
 func (u *updater) selectIfWanted(n *neighbor, now time.Duration) {
 	if !n.isSelected && u.isWantedByEitherEnd(n, now) {
+		n.hasSignalDistance = false // a new link is listed with its present distance
+		u.topology.updateLinkDistance(n, now)
 		u.selectLink(n, now)
 		if n.isHolding || len(u.routes.held) > 0 {
 			u.listTime = now // the link may be the only detour
@@ -121,9 +124,6 @@ func (u *updater) selectIfWanted(n *neighbor, now time.Duration) {
 func (u *updater) selectLink(n *neighbor, now time.Duration) {
 	n.needsLists, n.isUrgentDue, n.updateTime = !u.routes.isReachable(n.id), true, now-changeInterval
 	u.neighbors.setSelected(n, true)
-	if !n.hasSignalDistance {
-		u.topology.updateLinkDistance(n, now)
-	}
 	for origin := range u.lists {
 		if l := &u.lists[origin]; l.isUrgent && now-l.receiveTime < recentListAge {
 			n.queueList(mesh.NodeID(origin), false)
@@ -140,6 +140,7 @@ func (u *updater) selectLink(n *neighbor, now time.Duration) {
 func (u *updater) handleLinkUp(n *neighbor, now time.Duration) {
 	held := u.routes.takeHeld(n.id)
 	if held == nil {
+		u.topology.updateLinkDistance(n, now)
 		u.selectIfWanted(n, now)
 		return
 	}
@@ -176,10 +177,9 @@ func (u *updater) renewOwnList(now time.Duration) {
 		if n.isSelected && !u.isWantedByEitherEnd(n, now) {
 			u.sendUpdate(n, now)
 			u.neighbors.setSelected(n, false)
-			n.metrics, n.hasSignalDistance = nil, false
-		} else if n.isSelected {
-			u.topology.updateLinkDistance(n, now)
+			n.metrics = nil
 		}
+		u.topology.updateLinkDistance(n, now) // an urgent datagram may take a link that is not selected
 	}
 	own := u.getList(u.routes.self)
 	renewed := linkList{sequence: own.sequence + 1, isUrgent: u.isOwnListUrgent, links: u.scratch[:0]}
