@@ -17,6 +17,7 @@ so 1 to 2 points are noise. Other layers changed between the groups; compare onl
 | Slots from 10% busy instead of 30% | 300, 0, 1 | 92.4% | 93.8% |
 | Five times the cost of distance in the partner's choice | 300, 0, 1 | 92.4% | 97.9%. The mean distance fell only from 618 to 591 m |
 | Handhelds avoid isolated drones, 20 dB for each tenfold | 300, 0, 1 | 92.4% | 95.2%. The uploads' airtime rose by 9%, and with 40 dB by a further 28% for 1.5 points. I chose 15 |
+| A further penalty from 750 to 1,100 m; all handhelds, 12 s | 150, 2,500, 901 | 98.5% | 98.9% with 6 dB, 99.0% with 12 and 97.2% with 20. The messages delivered in time for the drain rose from 70 to 75, 78 and 84%. Seed 905: 98.2% and 98.4% with 12. I chose 8 |
 | The grants discount the third radio's busy share, × 0.6 | 300, 5,000, 2 | 80.9% | 87.2%. I chose 0.7 |
 | The third radio's window ends at 127 slots, not 1,023 (access too, which I did not keep) | 200, 3,000, 3 | 97.3% | 98.5% |
 | The mesh's window for bulk is a quarter to an eighth as wide; `two_radio` | 70, 1,000, 3 | 96.5% | 100% |

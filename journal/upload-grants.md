@@ -12,10 +12,20 @@ The link layer and the access channels changed between the rows, so compare only
 | A backoff at the drone that passes while its channel is idle: 24 hidden senders, 6 drones, 200 jobs in 20 s | The known issue: under 38 jobs | 91 jobs, of the 114 that fit |
 | The same on `wifi-small` with one access channel, 15 jobs/s | 26% | 24%: no gain. Only more channels helped there |
 | It also senses the mesh, with fewer queries; seeds 1, 2 and 3 | 97.6, 44.2, 99.3% | 97.9, 96.9, 98.9%. The median rose by 60 to 90 ms on seeds 1 and 3 |
-| Throttle; `europe`, ten times its capacity, 30 s | 2.3% (15 s) | 0.5% |
+| Throttle, first version; `europe`, ten times its capacity, 30 s | 2.3% (15 s) | 0.5%: no gain while stale copies filled the mesh |
 | No grant while a copy has waited 0.5 s; the same run | 0.5%, and 409 refusals after an upload | 2.7%, and 150 |
 
 With the smaller upload and the third radio, `wifi-small` with its messages then had 100% of 2,201 jobs on time, with a p99 of 576 to 670 ms (seeds 1 to 3).
+
+The throttle's own gain, later, by the step that a late input adds to its logarithm. I chose 1.2. Each cell has the jobs on time, and those refused after their upload.
+
+| Overload | No throttle | 0.7 | 1.5 |
+|---|---|---|---|
+| `wifi-small` on `europe`, 50 jobs/s and 30 messages/s, 30 s, seed 24 | 28.1%; 287. Message p50 6.1 s | 34.1%; 171. 2.2 s | 37.9%; 85. 0.7 s |
+| `wifi-two-radio`, 400 jobs/s and 300 messages/s, 14 s, seed 23 | 37.2%; 273 | 38.8%; 222 | 39.3%; 156 |
+| `wifi-europe`, 280 jobs/s for 12 of 28 s, 100 messages/s, seed 22 | 12.5%; 384 | 12.3%; 359 | 12.9%; 276 |
+
+The last two have 450 and 300 handhelds in their large groups. The last finishes 24 to 38 jobs/s during the overload, but its mesh does not recover within 12 s afterwards: that channel collapses under 100 messages/s even at 15 jobs/s.
 
 ## Decisions
 

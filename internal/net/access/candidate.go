@@ -46,6 +46,8 @@ const (
 	// Long copies take most of the airtime between drones, so a drone loses isolationSlopeDB for each tenfold of the distance to
 	// its nearest drone, within these bounds. See journal/copy-slots.md.
 	isolationSlopeDB, minIsolationM, maxIsolationM = 15, 500, 1500
+	// From minRemoteM to maxRemoteM, it loses up to remotePenaltyDB more, because such a link starves on a busy channel.
+	remotePenaltyDB, minRemoteM, maxRemoteM = 8, 750, 1100
 	// islandPenaltyDB applies to a drone that refuses new work, or that reaches no other, or less than half as many as another candidate. The present drone
 	// gets islandDelay to find its routes.
 	islandPenaltyDB, islandDelay = 30, 2 * time.Second
@@ -235,7 +237,8 @@ func (t *candidateTable) getIsolationDB(c *candidate, now time.Duration) float64
 	if math.IsInf(nearestM, 1) {
 		return 0
 	}
-	return isolationSlopeDB * math.Log10(min(max(nearestM, minIsolationM), maxIsolationM)/minIsolationM)
+	remoteShare := min(max((nearestM-minRemoteM)/(maxRemoteM-minRemoteM), 0), 1)
+	return remotePenaltyDB*remoteShare + isolationSlopeDB*math.Log10(min(max(nearestM, minIsolationM), maxIsolationM)/minIsolationM)
 }
 
 func (t *candidateTable) isOnIsland(c *candidate) bool {

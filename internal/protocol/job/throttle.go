@@ -13,7 +13,7 @@ const (
 	// each further lateStorageTime, up to maxLateCount times.
 	lateStorageTime, lateStorageRate, maxLateCount = 450 * time.Millisecond, 700e3, 3
 	// A late input raises the throttle by lateStep, and one that is stored before that lowers it by promptStep.
-	lateStep, promptStep, maxThrottle = 0.7, 0.15, 6
+	lateStep, promptStep, maxThrottle = 1.2, 0.15, 6
 	// The throttle falls by busyRecovery a second, or by idleRecovery while both radios are used less than maxIdleUtilization.
 	busyRecovery, idleRecovery, maxIdleUtilization = 0.05, 0.7, 0.35
 	// The time constants with which the throttle approaches the mean of the neighbors'. Their statuses are old, and would hold
@@ -55,15 +55,15 @@ func (t *task) watchStorage(now time.Duration) {
 	t.storageWatch = storageWatch{lateAt: now + lateStorageTime + getTransferTime(t.sizeBytes, lateStorageRate)}
 }
 
-// judgeStorage applies the steps that are due for w, whose input may be stored by now.
-func (t *throttle) judgeStorage(w *storageWatch, isStored bool, now time.Duration) {
-	switch {
+// judgeStorage applies the step that is due for watched. An unfinished upload counts once, since its own link may be the cause.
+func (t *throttle) judgeStorage(watched *task, now time.Duration) {
+	switch w := &watched.storageWatch; {
 	case w.lateAt == 0:
-	case isStored:
+	case watched.isStored():
 		if w.lateAt = 0; w.lateCount == 0 {
 			t.addStep(-promptStep)
 		}
-	case now >= w.lateAt && w.lateCount < maxLateCount:
+	case now >= w.lateAt && w.lateCount < maxLateCount && (w.lateCount == 0 || watched.copy.IsComplete()):
 		t.addStep(lateStep)
 		w.lateAt, w.lateCount = now+lateStorageTime, w.lateCount+1
 	}

@@ -113,7 +113,7 @@ func (w *Worker) updateTasks(now time.Duration) {
 	}
 	for _, t := range w.tasks.All() {
 		w.replaceSilentPartner(t, now)
-		w.bidder.throttle.judgeStorage(&t.storageWatch, t.isStored(), now)
+		w.bidder.throttle.judgeStorage(t, now)
 		switch {
 		case !t.copy.IsComplete() || !w.isDue(t.reportAt, now):
 		case w.config.IsRevoked(t.id.Requester.ID):
@@ -224,7 +224,7 @@ func (w *Worker) HandleConfirmed(c *custody.Copy) {
 		return
 	}
 	t.storedOn = [2]mesh.NodeID{w.self, c.GetPartner()}
-	w.bidder.throttle.judgeStorage(&t.storageWatch, true, w.getNow())
+	w.bidder.throttle.judgeStorage(t, w.getNow())
 	if t.crashCount == 0 {
 		t.scheduleReport(w.getNow(), idleReportDelay)
 	}
