@@ -160,6 +160,9 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Few frames for each job](few-frames-per-job.md)
 - [Second copies on a crowded channel](copy-slots.md)
 - [A second transport for shared channels](burst-transport.md)
+- [Which drones become neighbors on a shared channel](mesh-topology.md)
+- [Link state on a shared channel](mesh-link-state.md)
+- [Settings of the mesh radio](mesh-radio-settings.md)
 - [The baseline on Wi-Fi](wifi-baseline.md)
 - [Review of the Wi-Fi model](wifi-model-review.md)
 - [Radios that share the air](shared-air.md)
