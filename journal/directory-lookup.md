@@ -33,6 +33,8 @@ The urgent p99 was 439, 815 and 491 ms, from too few urgent messages to tell the
 | A question such as `IsReachable` may start a lookup after 0.5 s | On a loaded mesh a receipt takes longer than that. With a vicinity of 1 at 5,000 messages/s: 2,561 lookups a second, 38,000 hops a second for them, and 14% of the messages undelivered | A token bucket, and 4 s of need on a shared channel. At half that load, 77 lookups a second |
 | Registrations need no answer, and a handover needs no registration, because the former anchor forwards and the news follows | At the start of `wifi.yaml`, registrations were lost to route changes. Two of 37,645 messages were still undelivered after the drain, and would have waited minutes for the refresh | Every change is registered until it is answered, which also deleted the rule for handovers. Together with a larger budget for news: no such drop in two seeds, message p99 from 2,602 to 2,030 ms, and 2,950 instead of 1,190 directory hops a second |
 | Both rendezvous drones should answer | The first 4 s of `large.yaml`: 32 KB/s of control traffic for each drone, and 0.38% loss | Only the first answers: 22 KB/s and 0.22%. Without any answer it was 17 KB/s and 0.12% |
+| Unicast bytes are cheap, so registrations and news need no budget on a shared channel | `wifi-europe.yaml` with 250 messages/s was never ready. Its overloaded mesh changed routes, each change moved rendezvous drones, and the directory took 9,981 hops a second beside 1,650 of messages | Both follow the link's control budget, which falls as the channel fills: 2,768 hops a second, ready after 11.2 s, and 68% instead of 40% of the messages delivered within the drain. The channel is still overloaded, also with a vicinity of 1 (62%) |
+| A drone should be ready only once its registrations are answered | `wifi.yaml` was not ready after 15 s, and its message p99 was the same (1,951 and 1,942 ms) | Reverted |
 | Ages order records | An age omits the time in queues, which is seconds on a loaded mesh, so a delayed header would undo a handover. This is from reading, and has a unit test | The handheld's epoch |
 | A record is news if it differs from what this drone last announced | A handheld went from A to B, of which A learned from a beacon, and back to A, which announced nothing | A flag that every change sets |
 | A stand-in's record and the named anchor's are ordered by age | Both came from one beacon. The stand-in kept its own, lost the link and dropped datagrams for 3 s: 0.075% loss on `open` | The named anchor wins within an epoch: 0.035% |

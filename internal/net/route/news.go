@@ -74,10 +74,7 @@ func (d *directory) handleNews(id, source mesh.NodeID, isOutdated bool) {
 
 // getBudgetBytes returns the bytes of records that one neighbor may get in interval.
 func (d *directory) getBudgetBytes(interval time.Duration) int {
-	const minBytes, sharedBytesPerSecond = 100, 32 << 10
-	if d.neighbors.isShared { // a frame costs more than its bytes, so the news of a start takes few large ones
-		return int(sharedBytesPerSecond * interval.Seconds())
-	}
+	const minBytes = 100
 	return max(minBytes, int(d.neighbors.layer.GetControlBytesPerSecond(link.InterfaceMesh)*newsBudgetShare*interval.Seconds()))
 }
 

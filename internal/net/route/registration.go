@@ -6,6 +6,7 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/wire"
+	"github.com/vuhara/swarmnet/internal/net/link"
 )
 
 // An anchor registers a record when it changes and when its rendezvous drones do, until the first of them has answered with
@@ -13,6 +14,9 @@ import (
 const (
 	// maxRegistrationCount bounds the datagrams of one review.
 	maxRegistrationCount = 24
+	// On a shared channel each hop of a registration costs hopBytes of one link's control budget, which falls as the channel fills.
+	// Routes change on an overloaded channel, and the registrations for that would otherwise sustain the overload.
+	hopBytes = 400
 	// Registrations wait until the ring has been unchanged for ringSettlingTime, and at most for maxRegistrationDelay.
 	ringSettlingTime, maxRegistrationDelay = 2 * reviewInterval, 2 * time.Second
 	// An unanswered registration is repeated after minRegistrationTimeout, which doubles three times.
@@ -36,6 +40,8 @@ type registrar struct {
 	// cut off, its absence may have replaced that anchor's older registration.
 	retracted        []mesh.NodeID
 	sendTime         time.Duration // of the latest review that did not wait for the ring
+	hopCredit        float64
+	cursor           int // in anchored
 	refreshed        mesh.NodeID
 	nextRefreshTime  time.Duration
 	hasRequestedCopy bool
@@ -61,12 +67,19 @@ func (d *directory) sendRegistrations(now time.Duration) {
 	if now-d.ring.changeTime < ringSettlingTime && now-r.sendTime < maxRegistrationDelay {
 		return
 	}
-	r.sendTime = now
+	hopsPerSecond := d.neighbors.layer.GetControlBytesPerSecond(link.InterfaceMesh) / hopBytes
+	r.sendTime, r.hopCredit = now, min(r.hopCredit+hopsPerSecond*(now-r.sendTime).Seconds(), hopsPerSecond)
 	d.selectRefresh(now)
 	var all batches
-	for _, id := range r.anchored {
-		if len(all) < maxRegistrationCount {
-			d.advanceRegistration(&all, id, now)
+	for range r.anchored { // in turn, so that a small budget excludes no record
+		if len(all) >= maxRegistrationCount || d.neighbors.isShared && r.hopCredit <= 0 {
+			break
+		}
+		r.cursor = (r.cursor + 1) % len(r.anchored)
+		count := len(all)
+		d.advanceRegistration(&all, r.anchored[r.cursor], now)
+		for _, added := range all[count:] {
+			r.hopCredit -= d.ring.estimateHopCount(added.drone)
 		}
 	}
 	for _, id := range r.retracted {
