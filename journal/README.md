@@ -62,6 +62,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [A smaller router](route-ablation.md)
 - [Which autopilot is ours, and what to send it](autopilot.md)
 - [Finding a handheld](directory.md)
+- [A directory by lookup, with news for the vicinity](directory-lookup.md)
 - [Rates and timers from the link](measured-rates.md)
 - [A link that follows its acknowledgements](delay-window.md)
 - [Telling a queue from jitter, a delay step and a busy channel](queue-or-delay.md)
