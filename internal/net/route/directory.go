@@ -231,15 +231,15 @@ func (d *directory) readRecords(reader *wire.Reader, kind byte, origin mesh.Node
 		if reader.Err() != nil {
 			break
 		}
-		switch isOutdated := d.observeLocation(id, observed); {
-		case kind == kindRecords:
+		switch isOutdated := d.observeLocation(id, observed); kind {
+		case kindRecords:
 			d.recordAnswer(id, origin)
 			if known := d.getRecord(id); known != nil {
 				known.confirmRegistration(origin, observed)
 			}
-		case kind == kindUnreachable:
+		case kindUnreachable:
 			d.recordFailure(id)
-		case kind == kindNews:
+		case kindNews:
 			d.handleNews(id, origin, isOutdated)
 		default:
 			d.addRecord(&answers, origin, kindRecords, id, now)
