@@ -1,6 +1,7 @@
 package access
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -115,7 +116,7 @@ func (t *candidateTable) recordCell(cell *Cell, reachableCount int, now time.Dur
 	}
 	if channel := t.radio.findChannel(cell.Channel); channel != nil && cell.Drone.IsDrone() {
 		if c := t.updateCandidate(cell.Drone, channel, maxCandidateCount, now); c != nil {
-			c.Cell, c.reachableCount = *cell, reachableCount
+			c.Cell, c.reachableCount = *cell, cmp.Or(reachableCount, c.reachableCount)
 		}
 	}
 }

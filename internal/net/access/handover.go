@@ -95,7 +95,7 @@ func (r *Roamer) reviewDrone(now time.Duration) {
 	default:
 		r.environment.Counters["access_handovers"]++
 		if r.table.isGuessed(best, now) {
-			r.guessTime = now + guessInterval
+			r.guessTime = now + min(guessInterval, (now-r.startTime)/4) // the first drone was a poor sample
 		}
 		r.state, r.next, r.deadline = stateLeaving, best, now+leaveTime
 		r.links.AnnounceLeave(r.selected.Drone)

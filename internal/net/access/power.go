@@ -17,6 +17,8 @@ const (
 	targetSNRDB, maxBackoffDB = 8, 10
 	// A handheld that asks for a link counts as a client for callerLifetime.
 	callerLifetime = 700 * time.Millisecond
+	// maxFadingGainDB is by how much a signal may exceed the prediction, also because the law allows its sender more power.
+	maxFadingGainDB = 8
 	// fullPowerTime after the start lets the handhelds that start at the same time find the drone.
 	fullPowerTime = 4 * time.Second
 )
@@ -28,7 +30,6 @@ func getCoverageClass(distanceM float64) uint8 {
 
 // getMaxDistance returns the longest distance at which a link on channel plausibly has snrDB.
 func getMaxDistance(channel *radio.ChannelInfo, snrDB float64) float64 {
-	const maxFadingGainDB = 8 // or a sender that the law allows more power
 	return math.Pow(10, (getSNRAt1M(channel)-snrDB+maxFadingGainDB)/(10*pathLossExponent))
 }
 
@@ -39,7 +40,11 @@ func getCoveredDistance(a, b *predict.Motion, channel *radio.ChannelInfo, snrDB 
 		return getMaxDistance(channel, snrDB)
 	}
 	// A wrong position must not leave the frames of a weak link unanswered.
-	return max(math.Hypot(getSeparation(a, b, now), flightHeightM)+marginM, getMaxDistance(channel, snrDB+positionTrustDB))
+	distanceM := math.Hypot(getSeparation(a, b, now), flightHeightM) + marginM
+	if getMaxDistance(channel, snrDB+maxFadingGainDB+positionTrustDB) > distanceM {
+		return getMaxDistance(channel, snrDB)
+	}
+	return max(distanceM, getMaxDistance(channel, snrDB+positionTrustDB))
 }
 
 func (s *Server) measureClients(now time.Duration) {

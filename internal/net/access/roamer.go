@@ -105,7 +105,7 @@ func (r *Roamer) ObserveBeacon(drone mesh.NodeID, address radio.Address, signalD
 	}
 }
 
-// HandleAdvertisement takes an authenticated beacon of a drone that reaches reachableCount drones.
+// HandleAdvertisement takes an authenticated beacon of a drone that reaches reachableCount drones, or 0 if that is unknown.
 func (r *Roamer) HandleAdvertisement(advertisement *Advertisement, reachableCount int) {
 	now := r.environment.Clock.Now()
 	r.table.recordCell(&advertisement.Cell, reachableCount, now)

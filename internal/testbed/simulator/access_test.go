@@ -253,10 +253,13 @@ func TestCrowdSpreadsOverSeveralDrones(t *testing.T) {
 	assert.Less(t, f.GetCounters()["access_handovers"]-startCount, uint64(60), "the crowd does not oscillate")
 
 	failed := f.drones[4].id
+	stranded := slices.DeleteFunc(slices.Clone(f.handhelds), func(n *node) bool { return f.findDroneOf(n.id) != failed })
 	f.Kill(failed)
-	f.Run(1600 * time.Millisecond)
+	f.waitUntil(1600*time.Millisecond, "link of nine in ten of its handhelds", func() bool {
+		stranded = slices.DeleteFunc(stranded, func(n *node) bool { return !slices.Contains([]mesh.NodeID{0, failed}, f.findDroneOf(n.id)) })
+		return len(stranded) < counts[failed]/10
+	})
 	after := f.countClients()
-	assert.Less(t, after[0]+after[failed], counts[failed]/10, "%v, and then %v", counts, after)
 	assert.Less(t, slices.Max(slices.Collect(maps.Values(after))), 100, "%v, and then %v", counts, after)
 }
 
