@@ -56,6 +56,8 @@ Commit 313e90fe has the last variant. Only a radar now changes a channel.
 | `europe` | 60 and 1,000 | 94.7% |
 | `three_radio` with `ground_loss_db: 10` | 100 and 1,700 | 29.9% |
 
+Those rows are from before handhelds preferred drones that have a near neighbor, which shortens the second copies and lengthens the access links. With that preference as of cb72ee40, the first row is about 95%, 87% and 80%.
+
 **So the access links alone miss 99% at the peak load.** The late uploads are in cells with a drone of the same channel within 2.2 km, or with handhelds beyond 1 km.
 
 ## Not built

@@ -21,6 +21,9 @@ A fixed reduction first seemed better than the adaptive one. It had a side effec
 [score](access-handover.md#the-score), the adaptive rule is as good, and it also serves a handheld at 2.4 km or in a ruin.
 
 A quiet drone cannot be found from far away, and its CTS does not reach a distant newcomer. A broadcast solicitation needs no CTS, so it carries the request for more power.
+On a channel with radar detection that is not enough, because a handheld may send there only while it hears a drone. Running the tests with 100 seeds showed joins that failed at 800 m.
+Those drones now send each beacon at full power, and the handheld answers within 16 ms. That gives 87.1% and 79.5% with seeds 2 and 3, against 86.5% and 81.8% without. Raising only one beacon
+a second gave 86.4% and 80.9%, and was dropped because a distant handheld would need many scans.
 
 ## What did not help
 

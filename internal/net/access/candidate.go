@@ -51,7 +51,7 @@ const (
 	remotePenaltyDB, minRemoteM, maxRemoteM = 8, 750, 1100
 	// islandPenaltyDB applies to a drone that refuses new work, or that reaches no other, or less than half as many as another candidate. The present drone
 	// gets islandDelay to find its routes.
-	islandPenaltyDB, islandDelay = 30, 2 * time.Second
+	islandPenaltyDB, islandDelay = 60, 2 * time.Second
 )
 
 // candidate is what a handheld knows of one drone.

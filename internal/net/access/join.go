@@ -86,7 +86,7 @@ func (r *Roamer) advanceJoin(now time.Duration) {
 	case now >= r.solicitationTime:
 		r.solicitationTime = now + solicitationInterval
 		address := r.selected.address
-		if now >= r.deadline-joinTimeout+solicitationInterval { // the drone may be too quiet for its CTS to be heard
+		if now >= r.deadline-joinTimeout+solicitationInterval || r.channel.HasRadarDetection { // the drone may be too quiet to be heard
 			address = 0
 		}
 		r.links.SolicitLink(r.selected.Drone, address)

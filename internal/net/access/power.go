@@ -19,6 +19,8 @@ const (
 	callerLifetime = 700 * time.Millisecond
 	// maxFadingGainDB is by how much a signal may exceed the prediction, also because the law allows its sender more power.
 	maxFadingGainDB = 8
+	// boostTime covers the wait of a beacon for the channel, and the solicitation that answers it.
+	boostTime = 16 * time.Millisecond
 	// fullPowerTime after the start lets the handhelds that start at the same time find the drone.
 	fullPowerTime = 4 * time.Second
 )
@@ -65,6 +67,17 @@ func (s *Server) ObserveCaller(signalDBm float64) {
 	s.updateReach(now)
 }
 
+// PrepareAccessBeacon sends the next beacon at full power on a channel with radar detection. A handheld may send there only
+// while it hears a drone, and so could not ask a quiet one for more power.
+func (s *Server) PrepareAccessBeacon() {
+	if s.channel.HasRadarDetection && s.reach.backoffDB > 0 {
+		now := s.environment.Clock.Now()
+		s.boostEndTime = now + boostTime
+		s.updateReach(now)
+		s.environment.WakeBy(s.boostEndTime)
+	}
+}
+
 // updateReach does nothing while a change of channel is announced, because s.channel is then the future one.
 func (s *Server) updateReach(now time.Duration) {
 	snrDB, distanceM := s.clientSNRDB, s.clientDistanceM // the path loss is the same in both directions
@@ -72,6 +85,9 @@ func (s *Server) updateReach(now time.Duration) {
 		snrDB, distanceM = min(snrDB, s.callerSNRDB), max(distanceM, getMaxDistance(s.channel, s.callerSNRDB))
 	}
 	selected := reach{uint8(min(max(snrDB-targetSNRDB, 0), maxBackoffDB)), getCoverageClass(distanceM)}
+	if s.boostEndTime != mesh.Never {
+		selected.backoffDB = 0
+	}
 	if selected != s.reach && s.switchTime == mesh.Never {
 		s.reach = selected
 		s.configureRadio()

@@ -101,6 +101,9 @@ func (r *Roamer) ObserveBeacon(drone mesh.NodeID, address radio.Address, signalD
 	}
 	if c := r.table.updateCandidate(drone, r.channel, maxCandidateCount/2, now); c != nil {
 		c.address = address
+		if c == r.selected && r.state == stateJoining && r.channel.HasRadarDetection { // the drone is loud only now
+			r.solicitationTime = now
+		}
 		r.table.recordSignal(c, signalDBm, now)
 	}
 }

@@ -52,7 +52,8 @@ type Server struct {
 	reach reach
 	// The uplinks of the weakest client, and of the weakest handheld that has asked for a link, which counts until callerEndTime.
 	clientSNRDB, callerSNRDB float64
-	clientDistanceM          float64 // of the farthest client
+	clientDistanceM          float64       // of the farthest client
+	boostEndTime             time.Duration // mesh.Never unless a beacon has raised the power
 	callerEndTime            time.Duration
 
 	survey         mesh.Channel
@@ -69,7 +70,7 @@ type Server struct {
 
 // NewServer turns the radio on. droneCount is the size of the fleet.
 func NewServer(environment *mesh.Environment, accessRadio Radio, neighborhood Neighborhood, droneCount int) (*Server, error) {
-	s := &Server{environment: environment, radio: accessRadio, neighborhood: neighborhood, switchTime: mesh.Never, refusalTime: mesh.Never, nextSurveyTime: environment.Clock.Now(), startTime: environment.Clock.Now()}
+	s := &Server{environment: environment, radio: accessRadio, neighborhood: neighborhood, switchTime: mesh.Never, refusalTime: mesh.Never, boostEndTime: mesh.Never, nextSurveyTime: environment.Clock.Now(), startTime: environment.Clock.Now()}
 	s.channel = &s.radio.Channels[selectFirstChannel(environment.Self.ID.Index(), droneCount, len(s.radio.Channels))]
 	s.fullGossipEndTime = s.startTime + startDuration
 	s.callerEndTime, s.tableTime = s.startTime+fullPowerTime, s.startTime
@@ -102,7 +103,11 @@ func (s *Server) Tick() {
 		s.measureClients(now)
 		s.updateReach(now)
 	}
-	s.environment.WakeBy(s.switchTime)
+	if now >= s.boostEndTime {
+		s.boostEndTime = mesh.Never
+		s.updateReach(now)
+	}
+	s.environment.WakeBy(min(s.switchTime, s.boostEndTime))
 }
 
 func (s *Server) sampleSurvey() {

@@ -83,6 +83,9 @@ func (a *accessControl) appendBeacon(buffer wire.Buffer, radioInterface link.Int
 	if a.server == nil {
 		return appendMotion(buffer, a.GetMotion())
 	}
+	if radioInterface == link.InterfaceAccess {
+		a.server.PrepareAccessBeacon()
+	}
 	advertisement := a.server.GetAdvertisement(radioInterface == link.InterfaceAccess)
 	return advertisement.AppendTo(appendMotion(buffer.Byte(accessMarker), &advertisement.Motion), now)
 }

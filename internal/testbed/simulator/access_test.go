@@ -183,14 +183,20 @@ func TestHandheldsLeaveADroneThatRefusesWork(t *testing.T) {
 }
 
 func TestDistantHandheldFindsADroneThatHasReducedItsPower(t *testing.T) {
-	f := newAccessFixture(t, 3000, "{name: fleet, count: 4, speed_mps: [0, 0], region: [0, 0, 200, 200]}",
-		"{name: distant, count: 1, placement: {kind: point, at: [2450, 100], radius_m: 1}}", nil)
-	f.Kill(sender)
-	f.Run(10 * time.Second)
-	f.Restart(scenario.DiskSame, sender)
-	f.waitUntil(10*time.Second, "link", func() bool { return f.findDroneOf(sender) != 0 })
-	f.Run(10 * time.Second)
-	assert.NotZero(t, f.findDroneOf(sender))
+	// Drones 0 to 2 are on 2.4 GHz, and 7 to 10 on channels with radar detection.
+	for firstIndex, distanceM := range map[int]int{0: 2350, 7: 2100} {
+		f := newAccessFixture(t, 3000, "{name: fleet, count: 11, speed_mps: [0, 0], region: [0, 0, 100, 100]}",
+			fmt.Sprintf("{name: distant, count: 1, placement: {kind: point, at: [%d, 50], radius_m: 1}}", distanceM), nil)
+		f.Kill(sender)
+		for index, drone := range f.drones {
+			if index < firstIndex || index >= firstIndex+4 {
+				f.Kill(drone.id)
+			}
+		}
+		f.Run(2 * time.Minute) // until its link has expired
+		f.Restart(scenario.DiskSame, sender)
+		f.waitUntil(15*time.Second, fmt.Sprintf("link to a drone from index %d", firstIndex), func() bool { return f.findDroneOf(sender) != 0 })
+	}
 }
 
 // displacedNavigator reports a position that is wrong by offset.
