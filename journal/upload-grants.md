@@ -27,6 +27,8 @@ The throttle's own gain, later, by the step that a late input adds to its logari
 
 The last two have 450 and 300 handhelds in their large groups. The last finishes 24 to 38 jobs/s during the overload, but its mesh does not recover within 12 s afterwards: that channel collapses under 100 messages/s even at 15 jobs/s.
 
+The first throttle fell quickly only on idle radios. After a fault on a busy channel it could then refuse jobs for a minute, so it now also falls while no job comes, and its logarithm ends at 4.5 instead of 6.
+
 ## Decisions
 
 - **The start is the request.** It costs one round trip of about 10 ms, plus 8 ms for two surveys. A first burst without a grant would save that, but the drone's beacons are too rare to advertise room, and a refused job would use airtime.

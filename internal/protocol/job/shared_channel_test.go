@@ -135,7 +135,7 @@ func TestLateCopiesThrottleADroneAndItsNeighborsUntilTheyAreIdle(t *testing.T) {
 	}
 	require.Positive(t, s.drones[anchor].Environment.Counters["job_starts_without_turn"])
 	require.Greater(t, s.drones[secondDrone].worker.bidder.throttle.level, 1.0)
-	s.busyShare, s.Filter = 0, nil
+	s.Filter = nil // the channel stays busy
 	s.Run(15 * time.Second)
 	require.Zero(t, s.drones[anchor].worker.bidder.throttle.level)
 	s.requireSuccess(s.submitJob(newRequest()))

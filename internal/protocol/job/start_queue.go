@@ -36,6 +36,7 @@ func (s *start) getDueTime() time.Duration {
 // handleStart admits or declines a job, or lets it wait for its turn.
 func (w *Worker) handleStart(received *start) {
 	now := w.getNow()
+	w.bidder.throttle.startGap = 0
 	if !w.transfers.IsShared(received.id.Requester.ID) || received.isUrgent || received.isAdmitted || w.tasks.Has(received.id) {
 		w.admitJob(received.id, &received.specification, received.stream, received.accessLinks)
 		return

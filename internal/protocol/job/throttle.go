@@ -13,8 +13,10 @@ const (
 	// each further lateStorageTime, up to maxLateCount times.
 	lateStorageTime, lateStorageRate, maxLateCount = 450 * time.Millisecond, 700e3, 3
 	// A late input raises the throttle by lateStep, and one that is stored before that lowers it by promptStep.
-	lateStep, promptStep, maxThrottle = 1.2, 0.15, 6
+	lateStep, promptStep, maxThrottle = 1.2, 0.15, 4.5
 	// The throttle falls by busyRecovery a second, or by idleRecovery while both radios are used less than maxIdleUtilization.
+	// It also does so once no job has come for maxStartGap, or a past fault would refuse jobs for a minute on a busy channel.
+	maxStartGap                                    = 3 * time.Second
 	busyRecovery, idleRecovery, maxIdleUtilization = 0.05, 0.7, 0.35
 	// The time constants with which the throttle approaches the mean of the neighbors'. Their statuses are old, and would hold
 	// back a common rise.
@@ -24,14 +26,17 @@ const (
 )
 
 // throttle slows the grants of a drone whose inputs are stored late. Its level is a logarithm, and zero without congestion.
-type throttle struct{ level float64 }
+type throttle struct {
+	level    float64
+	startGap time.Duration // since the latest start
+}
 
 func (t *throttle) addStep(step float64) { t.level = min(max(t.level+step, 0), maxThrottle) }
 
 // advance lets elapsed pass. utilization is that of the busier radio.
 func (t *throttle) advance(elapsed time.Duration, neighborMean, utilization float64) {
 	recovery := busyRecovery
-	if utilization < maxIdleUtilization {
+	if t.startGap += elapsed; utilization < maxIdleUtilization || t.startGap > maxStartGap {
 		recovery = idleRecovery
 	}
 	mixingTime := upwardMixingTime
