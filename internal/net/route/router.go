@@ -122,7 +122,8 @@ func (r *Router) IsReady() bool {
 	if len(r.drones) == 0 {
 		return now-r.startTime >= isolationTimeout
 	}
-	return r.drone == nil || r.drone.hasAllRoutes(now)
+	// On a shared channel the first link takes longer than settlingTime, so a table that has never grown is not complete.
+	return r.drone == nil || r.drone.hasAllRoutes(now) && (!r.isShared || r.drone.routeGrowth.count > 1)
 }
 
 // IsReachable reports whether a drone knows a path to id now. For a handheld it is false only on evidence, and any answer

@@ -95,12 +95,12 @@ func getMeshWindows(heardCount int, isNarrow bool) [radio.CategoryCount]radio.Co
 	getWindow := func(minSlots, maxSlots uint16) radio.ContentionWindow {
 		return radio.ContentionWindow{Min: max(minSlots, 16) - 1, Max: max(maxSlots, 64) - 1}
 	}
-	voice, video := getWindow(slots/32, slots/8), getWindow(slots/8, slots)
+	voice, video, batch := getWindow(slots/32, slots/8), getWindow(slots/8, slots), getWindow(slots, 4*slots)
 	if isNarrow { // probes and acknowledgements of hidden senders would destroy its long frames, and so cause more probes
-		voice, video = getWindow(slots/4, 2*slots), getWindow(slots/2, 4*slots)
+		voice, video, batch = getWindow(slots/4, 2*slots), getWindow(slots/2, 4*slots), getWindow(2*slots, 8*slots)
 	}
 	return [...]radio.ContentionWindow{
 		radio.CategoryVoice: voice, radio.CategoryVideo: video,
-		radio.CategoryBestEffort: getWindow(slots, 4*slots), radio.CategoryBackground: getWindow(slots/8, slots/2),
+		radio.CategoryBestEffort: batch, radio.CategoryBackground: getWindow(slots/8, slots/2),
 	}
 }
