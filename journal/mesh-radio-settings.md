@@ -42,5 +42,14 @@ At 17 dBm, energy detection reaches 1.6 km, so most senders are hidden. At 800 d
 After a boot with 2,500 handhelds, the directory's news (13 MB) kept this channel collapsed, and the swarm was not ready after 15 s. With a control budget that falls as the channel fills, it was ready after 12 s.
 The same budget starved the news on 80 MHz, where lookups rose sevenfold.
 
-`wifi-europe.yaml` at half its load still had only 78% of its jobs on time. Wider windows for probes and urgent frames gave 84%, and rerouting only urgent datagrams at a stall 85%; the first was kept.
-Most stalls there are false, and their probes and reroutes sustain the overload.
+`wifi-europe.yaml` at half its load still had only 78% of its jobs on time. Wider windows for probes and urgent frames gave 84%, and rerouting only urgent datagrams at a stall 85%.
+Most stalls there are false, and their probes and reroutes sustain the overload. Later runs (`--duration 12s --job-rate 15 --message-rate 250`, with maydays) measured each step again:
+
+| Step | Jobs on time | Reroutes a second |
+|---|---|---|
+| Unpaced news, a batch window of 255 | 59% | 3,376 |
+| The same, with a window of 511 | 94% | 1,553 |
+| Paced news, a window of 511 | 81% | 2,581 |
+| **The same, with paced registrations, and only urgent datagrams leave a stalled link** | **90%** | **158** |
+
+With 140 jobs a run, differences under ten points are noise. No run delivered more than two thirds of its messages within the drain of 5 s.

@@ -99,3 +99,9 @@ func (e *delayEstimator) addSample(sample time.Duration, weightInverse time.Dura
 }
 
 func (e *delayEstimator) getTimeout() time.Duration { return e.mean + 4*e.deviation }
+
+// IsStallUncertain reports whether the link is on a busy 20 MHz mesh channel, where hidden senders cause most stalls.
+func (n *Neighbor) IsStallUncertain() bool {
+	const minBusyShare = 0.25
+	return n.radio.kind == InterfaceMesh && n.local.widthsMHz[radio.RoleMesh] == baseWidthMHz && n.radio.contention.busyShare > minBusyShare
+}
