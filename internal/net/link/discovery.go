@@ -39,7 +39,11 @@ func (l *localNode) admitMeshBeacon(id mesh.NodeID, packet *radio.Packet) bool {
 // getSharedControlRate returns the control budget of one link on a shared mesh channel, in bytes per second. Hundreds of
 // links have the same budget on the same air, so it falls to a minimum as the channel fills.
 func (r *radioInterface) getSharedControlRate() float64 {
-	const minRate, maxRate, idleShare, fullShare = 1500, 15000, 0.2, 0.4
+	const idleShare, fullShare = 0.2, 0.4
+	minRate, maxRate := 1500.0, 15000.0
+	if r.local.widthsMHz[radio.RoleMesh] > baseWidthMHz { // there, the lookups that too little news causes cost more than its bytes
+		minRate, maxRate = 15000, 60000
+	}
 	freeShare := min(max((fullShare-r.contention.busyShare)/(fullShare-idleShare), 0), 1)
 	return minRate + (maxRate-minRate)*freeShare*freeShare
 }
