@@ -74,6 +74,7 @@ type burstTransport struct {
 	delays      [laneCount]delayEstimator
 	segmentLoss float64
 	isOffered   bool // the datagrams, in the present series of probes
+	offerTime   time.Duration
 	meter       burstMeter
 	third       thirdPath
 }

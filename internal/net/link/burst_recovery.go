@@ -20,6 +20,9 @@ const (
 	burstStallCount = 2
 	// stalledProbeInterval bounds the time until a link that has returned is used again.
 	stalledProbeInterval = 150 * time.Millisecond
+	// A stall that ends within falseStallDuration was probably congestion, which rerouting adds to. Each lengthens all
+	// timeouts of the radio by stallMarginStep, up to maxStallMargin. That margin halves in accessDelayHalfLife.
+	falseStallDuration, stallMarginStep, maxStallMargin = 400 * time.Millisecond, 40 * time.Millisecond, 400 * time.Millisecond
 	// resumeCallDuration is for how long a broken mesh link is called. It exceeds most blockages.
 	resumeCallDuration = 3 * time.Second
 )
@@ -86,6 +89,9 @@ func (b *burstTransport) processBody(content *body, _ int) {
 			b.measureBurst(bulk, arrivedBytes[bulk], now-ack.holdTime)
 		}
 	}
+	if margin := &b.radio.accessDelay; b.isOffered && now-b.offerTime < falseStallDuration {
+		margin.addSample(now, min(margin.value+stallMarginStep, maxStallMargin), accessDelayHalfLife)
+	}
 	b.probeSeries, b.ackTime, b.isOffered = probeSeries{}, now, false
 	if len(s.window) > 0 || b.hasBacklog() {
 		b.serveBy(now)
@@ -131,7 +137,7 @@ func (b *burstTransport) getLaneTimeout(selected lane) time.Duration {
 	if timeout == 0 {
 		timeout = initialLaneTimeout
 	}
-	return max(timeout, b.radio.delays[selected].getTimeout(), minLaneTimeout) + 2*b.lag
+	return max(timeout, b.radio.delays[selected].getTimeout(), minLaneTimeout) + 2*b.lag + b.radio.accessDelay.value
 }
 
 // runTimers acts on overdue acknowledgements, and returns when it must run again.
@@ -183,7 +189,7 @@ func (b *burstTransport) runProbes() time.Duration {
 		b.sendProbe()
 	}
 	if b.isUp && b.isStalled() && !b.isOffered {
-		b.local.table.broken, b.isOffered = append(b.local.table.broken, b.Neighbor), true
+		b.local.table.broken, b.isOffered, b.offerTime = append(b.local.table.broken, b.Neighbor), true, now
 		return now
 	}
 	if !b.isUp && b.probeCount >= resumeProbeCount+max(len(b.addresses)-1, 0) && (b.radio.kind != InterfaceMesh || now-b.heardTime > resumeCallDuration) {
