@@ -5,7 +5,7 @@ acknowledged within 25 ms, so bare acknowledgements were a quarter of all frames
 
 **Decision.** A separate transport behind an interface, which paces nothing ([manual](../docs/shared-channel-link.md)). The special cases are deleted. Both transports share one packet format.
 The link package grew from 4,283 to 5,592 lines without tests, partly by other work. It has one more packet type, `packetCall`, because a probe of a blocked link must cost one transmission
-and no rate. The shared channel had 3 duration constants of its own, and now has 12 waits in one table and 15 others.
+and no rate. The shared channel had 3 duration constants of its own, and now has 12 waits in one table and 19 others.
 
 Routing, access channels and admission changed in the same hours, so only the pairs of runs below isolate a change. Each is one run of seed 1, and a difference of under 10% is noise.
 
@@ -67,12 +67,30 @@ from 78% to 86%, and the delivered messages stayed the same.
 The first scale reached its longest waits at 35% busy, and the second at 10%. But a handheld senses only its drone, and saw 2 to 5% in a cell that was 30% busy. With the maxima from 2%, `wifi-small` went from 6.6
 frames per message to 6.1 by the acknowledgements, and to 5.6 with the deferral. The median stayed at 151 ms. Acknowledgements after 1.6 s instead of 0.8 gave only 5.55.
 
+## Collapse
+
+`wifi-europe` at 15 jobs and 100 messages a second collapses during its boot: seven frames at once, at 10 Mbit/s, of which 40% are the directory's. Stalls rerouted 3,800 datagrams a second. Longer timeouts after
+a short stall gave little: 56% of the jobs on time instead of 54%, and 8% fewer probes. On a later commit, one packet in flight for each link while the radio gives up packets, with no reroutes of ordinary datagrams, raised 67% to 84%,
+and cut the reroutes to 900. It changed nothing on `wifi` at 150 jobs and 2,500 messages a second. Europe's channel still does not recover, and half of the messages are missing after a drain of 5 s.
+The first version left that state only after enough acknowledgements, of which it allowed few. A random history found a link still in it 15 s after the last loss, so the estimate now also decays with time.
+
+Near its limit, the mesh turns a short burst of frames into a lasting loss, because rate control recovers slowly. On `wifi` at 150 and 2,500, for 12 s:
+
+| Control budget of a link, KB/s | Flood of a mayday every 2 s | Messages delivered after 5 s more | Their p99; that of urgent ones, ms |
+|---|---|---|---|
+| 1.5 to 15 | Urgent | 89% | Infinite; 684 |
+| 60 | Urgent | 93% | Infinite; 515 |
+| 15 to 60 (chosen for a wide channel) | In batches | 100% | 2,473; 1,786 |
+
+Contention windows four and eight times as wide for urgent frames delivered 96% and 97.5%, but raised the urgent p99 to 787 and 1,357 ms. Urgent frames only on the mesh radio delivered 88%.
+
 ## What failed
 
 | Idea | Result |
 |---|---|
 | Train rate control with 16 small packets for each new link. A cold link spends about four frames of 4 ms at slow rates | Worse: at 160 copies/s the p90 rose from 162 to 204 ms, and on the mesh the boot took 3 s longer. Rates that work on an idle channel fail under load, and are unlearned slowly. Commit 71bff450 has it |
 | Promote the batches of a drone whose round trips are long to the video category | 9.0% late instead of 7.8%. Commit 3c0cd34d has it |
+| A shorter hold for datagrams with far to go, or a longer one for receipts | 94% and 89% delivered instead of 95%, near the limit of the mesh |
 | Subtract the wait for the channel from the hold | 2.3% late instead of 2.5% |
 | Wider contention windows on access | Drones serve many handhelds, and their queues grew from 13 ms to 174 ms |
 | RTS before every mesh frame | Half the collisions, but 2,800 unanswered RTS frames a second, and the same loss |

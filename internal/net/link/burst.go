@@ -13,6 +13,8 @@ import (
 const (
 	// The bytes in flight. A window of bulk fills two of the largest frames, so that one is sent while the other is acknowledged.
 	bulkWindowBytes, batchWindowBytes, urgentWindowBytes = 160 << 10, 96 << 10, 160 << 10
+	// collapsedWindowBytes replaces batchWindowBytes while the channel has collapsed.
+	collapsedWindowBytes = 1 << 10
 	// maxVoiceCount bounds the segments in flight in laneVoice, in which each costs a frame.
 	maxVoiceCount = 3
 	// maxVoiceBytes leaves room for the headers of the frames and for an acknowledgement.
@@ -228,6 +230,9 @@ func (b *burstTransport) getBatchBytesInFlight() int {
 // canSendBatch leaves laneBatch a window of its own, so that a standing queue of ClassUrgent excludes no other class.
 func (b *burstTransport) canSendBatch() bool {
 	s := &b.session.sender
+	if b.getBatchBytesInFlight() >= collapsedWindowBytes && s.lanes[laneBatch].segmentCount > 0 && b.radio.isCollapsed() {
+		return false
+	}
 	return b.hasBatch() && s.canAddSegment(mesh.ClassMessage) && (b.getBatchBytesInFlight() < batchWindowBytes || b.getBytesInFlight(laneBatch) < fullBatchBytes)
 }
 

@@ -78,7 +78,11 @@ func (b *burstTransport) processBody(content *body, _ int) {
 		b.releaseSegment(sent)
 		return true
 	})
+	lostCount := s.lostCount
 	b.updateLanes(&arrivedNumbers)
+	if arrivedNumbers[laneBatch]|arrivedNumbers[laneBulk] != 0 {
+		b.radio.recordLossEvent(s.lostCount > lostCount)
+	}
 	if !b.local.mayHaveWrappedDelays && ack.holdTime < maxTimestampDifference && (sampleNumber != 0 || b.isProbing) {
 		sample := now - echoTime - ack.holdTime
 		b.delays[sampleLane].addSample(sample, 4)

@@ -86,3 +86,44 @@ func TestUrgentDatagramTakesTheHeldOnesAlong(t *testing.T) {
 	assert.Len(t, f.getNode(d(1)).received, 2)
 	assert.Len(t, frames, 1)
 }
+
+func TestCollapsedChannelGetsOnePacketOfBatchesAtATime(t *testing.T) {
+	const datagramCount = 30
+	f, frames := newContendedFixture(t, 0.9)
+	sender, receiver, largeCount := f.getNode(d(0)), f.getNode(d(1)), 0
+	sendDatagrams := func(count int) {
+		clear(frames)
+		receiver.received = nil
+		for range count {
+			sender.sendTo(d(1), mesh.ClassMessage, make([]byte, PacketDatagramBytes))
+		}
+	}
+	f.filter = func(_ mesh.NodeID, packet radio.Packet) bool {
+		if len(packet.Data) > PacketDatagramBytes {
+			largeCount++
+		}
+		return len(packet.Data) <= PacketDatagramBytes || largeCount%3 != 1
+	}
+	sendDatagrams(datagramCount)
+	f.runUntil(5*time.Second, func() bool { return len(receiver.received) == datagramCount })
+	require.True(t, sender.interfaces[InterfaceMesh].isCollapsed())
+	f.filter = nil
+	sendDatagrams(datagramCount)
+	f.run(100 * millisecond)
+	assert.LessOrEqual(t, len(receiver.received), 2)
+	f.runUntil(5*time.Second, func() bool { return len(receiver.received) == datagramCount })
+}
+
+func TestStallThatEndsAtOnceLengthensTheTimeouts(t *testing.T) {
+	f, _ := newContendedFixture(t, 0)
+	neighbor := f.getNode(d(0)).GetNeighbor(d(1))
+	f.measureDatagram(d(0), d(1), mesh.ClassUrgent)
+	f.run(100 * millisecond)
+	timeout := neighbor.Describe(f.now).Timeout
+	f.dropAllPackets()
+	f.getNode(d(0)).sendTo(d(1), mesh.ClassUrgent, []byte("datagram"))
+	f.runUntil(time.Second, neighbor.IsStalled)
+	f.filter = nil
+	f.run(300 * millisecond)
+	assert.Greater(t, neighbor.Describe(f.now).Timeout, timeout+2*stallMarginStep)
+}

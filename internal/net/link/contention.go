@@ -1,6 +1,7 @@
 package link
 
 import (
+	"math"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
@@ -12,6 +13,10 @@ const (
 	surveyInterval, contentionMemory = 100 * time.Millisecond, 500 * time.Millisecond
 	// minFreeShare is what a radio wins on a channel that is never idle.
 	minFreeShare = 0.1
+	// A blockage is one loss event, however many packets it takes.
+	lossEventWeight, collapsedLossShare, collapsedBusyShare = 1.0 / 16, 0.11, 0.3
+	// lossEventHalfLife ends a collapse although its small windows leave few acknowledgements.
+	lossEventHalfLife = 3 * time.Second
 )
 
 // wait grows from zero at a busy share of idleShare to maximum at saturatedShare.
@@ -85,6 +90,23 @@ func (m *contentionMeter) getWait(w wait) time.Duration {
 
 // getFreeShare returns the part of the time that other nodes leave to this radio.
 func (m *contentionMeter) getFreeShare() float64 { return max(1-m.otherShare, minFreeShare) }
+
+// recordLossEvent takes an acknowledgement of a batch or a burst, and whether it has revealed a loss.
+func (r *radioInterface) recordLossEvent(hasLoss bool) {
+	r.lossEventShare, r.lossEventTime = r.getLossEventShare()*(1-lossEventWeight), r.local.now
+	if hasLoss {
+		r.lossEventShare += lossEventWeight
+	}
+}
+
+func (r *radioInterface) getLossEventShare() float64 {
+	return r.lossEventShare * math.Exp2(float64(r.lossEventTime-r.local.now)/float64(lossEventHalfLife))
+}
+
+// isCollapsed reports that the mesh radio often gives up packets on a busy channel, which would carry more if it were offered less.
+func (r *radioInterface) isCollapsed() bool {
+	return r.kind == InterfaceMesh && r.contention.busyShare > collapsedBusyShare && r.getLossEventShare() > collapsedLossShare
+}
 
 // delayEstimator averages the round trips of one lane, without the time for which acknowledgements were held.
 type delayEstimator struct{ mean, deviation time.Duration }

@@ -29,6 +29,8 @@ type radioInterface struct {
 	hasCarrierSense bool // as a channel survey shows
 	contention      contentionMeter
 	delays          [laneCount]delayEstimator // of all links on a shared channel
+	lossEventShare  float64                   // see isCollapsed
+	lossEventTime   time.Duration
 
 	estimator        rateEstimator
 	sampler          radioSampler

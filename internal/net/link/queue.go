@@ -140,7 +140,7 @@ func (n *Neighbor) offerDatagrams() {
 		}
 	}
 	for _, d := range datagrams {
-		d.isRerouted = d.isRerouted || !d.isBeacon && n.local.handler.HandleStalled(n, d.class, d.data)
+		d.isRerouted = d.isRerouted || !d.isBeacon && (d.class == mesh.ClassUrgent || !n.radio.isCollapsed()) && n.local.handler.HandleStalled(n, d.class, d.data)
 	}
 	for class := range n.queues {
 		n.queues[class].removeRerouted()
