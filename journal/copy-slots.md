@@ -25,6 +25,16 @@ so 1 to 2 points are noise. Other layers changed between the groups; compare onl
 
 Together: 98.9% at 300 jobs/s with 2,500 messages/s offered (seed 5). That run delivered only 55% of the messages within its drain of 3 s, because the weak links' copies take 0.8 frames at once on the mesh.
 
+With all 2,500 handhelds and the maydays, at 6cda91f2 (`swarmnet simulate scenarios/wifi.yaml --set drain_s=4` with the flags for these values), the target is missed:
+
+| Jobs/s, messages/s, seed, duration | Jobs on time | Messages |
+|---|---|---|
+| 200, 1,000, 4101, 15 s | 99.2%, p99 1,450 ms | p99 3.1 s |
+| 300, 1,000, 4102, 12 s | 95.3% | 65% delivered |
+| 300, 5,000, 4103, 10 s | 70.4% | 21% delivered |
+
+In the first, 16 of the 24 refusals were slow uploads, so avoiding isolated drones has begun to move the tail to the access links. Lower that cost once overhearing relieves the copies.
+
 ## What did not
 
 | Option | Result |
