@@ -1,6 +1,8 @@
 package assembly
 
 import (
+	"time"
+
 	"github.com/vuhara/swarmnet/internal/identity"
 	"github.com/vuhara/swarmnet/internal/protocol/attachment"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
@@ -49,6 +51,7 @@ func NewHandheld(config Config) (*Handheld, error) {
 	n.Presence = presence.NewTable(presence.Config{Environment: environment, Network: n.Router, Navigator: config.Navigator})
 	n.Attachments = attachment.NewEndpoint(attachment.EndpointConfig{
 		Environment: environment, Network: n.Router, Transfers: n.Transfers, Keyring: config.Keyring, Store: config.Store, Tuning: config.Tuning.Attachment,
+		GetPathDelay: func() time.Duration { return n.Messages.GetFeedbackTimeout() },
 	})
 	n.Messages, err = message.NewEndpoint(message.EndpointConfig{
 		Environment: environment, Network: n.Router, Keyring: config.Keyring, Store: config.Store, Tuning: config.Tuning.Message,

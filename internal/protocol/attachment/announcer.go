@@ -159,7 +159,7 @@ func (a *announcer) sendAnnouncement(recipient mesh.NodeID, backlog *recipientBa
 	}
 	a.Counters["attachment_announcements"]++
 	a.queueRecord(recipient, record, 0)
-	a.timers.ScheduleAfter(&backlog.timer, a.ComputeBackoff(minRetryInterval, backlog.timeoutCount, maxRetryInterval))
+	a.timers.ScheduleAfter(&backlog.timer, a.ComputeBackoff(minRetryInterval+a.getPathDelay(), backlog.timeoutCount, maxRetryInterval))
 }
 
 func (a *announcer) handleAcknowledgement(recipient mesh.NodeID, _ ID, reader *wire.Reader) {
@@ -184,6 +184,6 @@ func (a *announcer) handleAcknowledgement(recipient mesh.NodeID, _ ID, reader *w
 	if backlog.unannounced.getLength() > 0 {
 		a.timers.ScheduleAfter(&backlog.timer, 0)
 	} else {
-		a.timers.ScheduleAfter(&backlog.timer, a.ComputeBackoff(refreshInterval, backlog.idleRefreshCount, maxRefreshInterval))
+		a.timers.ScheduleAfter(&backlog.timer, a.ComputeBackoff(refreshInterval+a.getPathDelay(), backlog.idleRefreshCount, maxRefreshInterval))
 	}
 }

@@ -206,6 +206,7 @@ func (d *downloader) removeDownload(removed *download) {
 
 func (d *downloader) requestWaiting() {
 	isReachable := func(source mesh.NodeID) bool { return d.getSource(source).timeoutCount < silentTimeoutCount }
+	limitBytes := d.window.getLimitBytes() + int(heldBytesPerSecond*d.getPathDelay().Seconds())
 	for id, next := range d.waiting.iterateEntries() {
 		switch isOpened := d.isOpened(next); {
 		case isOpened && d.openedBytes >= openedWindowBytes:
@@ -216,7 +217,7 @@ func (d *downloader) requestWaiting() {
 			d.removeDownload(next) // a holder that returns announces it again
 		case d.waiting[priorityOpened].Has(id):
 			d.setState(next, downloadWaiting)
-		case d.openedBytes+d.backgroundBytes >= d.window.getLimitBytes(), d.delivery == DeliveryOnDemand && next.priority > PriorityHigh:
+		case d.openedBytes+d.backgroundBytes >= limitBytes, d.delivery == DeliveryOnDemand && next.priority > PriorityHigh:
 			return
 		case d.Clock.Now() < d.pacedUntil:
 			d.timers.ScheduleWithin(&d.requestTimer, d.pacedUntil-d.Clock.Now())
@@ -230,9 +231,9 @@ func (d *downloader) requestWaiting() {
 
 func (d *downloader) getTimeout(isOpened bool) time.Duration {
 	if isOpened {
-		return openedTimeout + 4*d.getAirtime(d.openedBytes)
+		return openedTimeout + d.getPathDelay()/2 + 4*d.getAirtime(d.openedBytes)
 	}
-	return max(minRetryInterval, 4*d.window.latency) + 4*d.getAirtime(d.openedBytes+d.backgroundBytes)
+	return max(minRetryInterval+d.getPathDelay(), 4*d.window.latency) + 4*d.getAirtime(d.openedBytes+d.backgroundBytes)
 }
 
 func (d *downloader) sendRequest(current *download, source mesh.NodeID) {

@@ -21,6 +21,8 @@ type EndpointConfig struct {
 	Keyring     *identity.Keyring
 	Store       store.Store
 	Tuning      Tuning
+	// GetPathDelay is optional. It returns the measured round trip of a long path, which a handheld's own link does not show.
+	GetPathDelay func() time.Duration
 }
 
 // Event is a change of an attachment on one handheld.
@@ -48,7 +50,7 @@ func NewEndpoint(config EndpointConfig) *Endpoint {
 	self := config.Environment.Self.ID
 	e := &Endpoint{Sealer: Sealer{self, config.Keyring.DeriveOwnKey("attachment")}}
 	p := newPort(config.Environment, config.Network, config.Transfers)
-	p.handlers[kindRequest] = e.handleRequest
+	p.handlers[kindRequest], p.getMeasuredDelay = e.handleRequest, config.GetPathDelay
 	e.archive = newArchive(p, config.Store, cmp.Or(config.Tuning.RetentionBytes, defaultRetentionBytes))
 	e.uploader = newUploader(e.archive, config.Keyring.IsRevoked, func(id ID) { e.notifyObservers(id, Stored) })
 	e.downloader = newDownloader(e.archive, config.Tuning.Delivery, func(id ID) { e.notifyObservers(id, Received) })

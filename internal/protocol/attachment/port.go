@@ -43,6 +43,8 @@ type port struct {
 	timers      mesh.Timers
 	handlers    map[recordKind]recordHandler
 	batches     map[mesh.NodeID]*recordBatch
+	// getMeasuredDelay is EndpointConfig.GetPathDelay, or nil.
+	getMeasuredDelay func() time.Duration
 }
 
 // recordBatch holds the small records that wait for one destination.
@@ -127,6 +129,15 @@ func (p *port) answerRequest(requester mesh.NodeID, id ID, isOpened bool, cipher
 		p.streamContent(requester, id, ciphertext)
 	}
 	p.WakeBy(0)
+}
+
+// getPathDelay returns what the links' batches add to the round trip of a long path. It is 0 unless the channel is contended.
+func (p *port) getPathDelay() time.Duration {
+	delay := mesh.LongPathDelayCount * mesh.GetHeldDelay(p.network.GetDroneLinks())
+	if delay > 0 && p.getMeasuredDelay != nil {
+		delay = max(delay, p.getMeasuredDelay())
+	}
+	return min(delay, maxRetryInterval/2)
 }
 
 // getAirtime returns the time that sizeBytes take on the node's fastest link, or 0 without coverage.

@@ -146,7 +146,7 @@ func (u *uploader) submitWaiting() {
 		}
 		u.waiting.removeEntry(id)
 		u.inFlightBytes += next.sizeBytes
-		u.timers.ScheduleAfter(&next.timer, u.ComputeBackoff(minRetryInterval+8*u.getAirtime(u.inFlightBytes), next.failureCount, maxRetryInterval))
+		u.timers.ScheduleAfter(&next.timer, u.ComputeBackoff(minRetryInterval+u.getPathDelay()+8*u.getAirtime(u.inFlightBytes), next.failureCount, maxRetryInterval))
 		if next.ciphertext != nil {
 			u.sendSubmission(next, next.ciphertext, nil)
 		} else {

@@ -5,6 +5,9 @@ import "time"
 const (
 	// The window stays below what a link queues of one class.
 	minWindowBytes, maxWindowBytes = 16 << 10, 448 << 10
+	// heldBytesPerSecond widens the window by the time that requests and answers wait for batches. That wait is no queue of
+	// this window, but its jitter keeps the window at its minimum. The rate is that of about six reports a second.
+	heldBytesPerSecond = 24 << 10
 	// targetQueueDelay is how long a request on a short path may wait in queues.
 	targetQueueDelay = 40 * time.Millisecond
 	// growthGain and shrinkGain are the relative changes of the window in a round trip whose answers are all on
