@@ -12,6 +12,8 @@ import (
 const (
 	// maxFeedbackTimeout keeps the partner's first announcement within the recipient's blockedTimeout.
 	maxFeedbackTimeout = 10 * time.Second
+	// urgentSpeedup is the least ratio of the delays of ordinary and urgent datagrams on a contended mesh.
+	urgentSpeedup = 5
 	// feedbackLifetime ends an estimate without new samples, so that a past congestion delays no retry.
 	feedbackLifetime = maxFeedbackTimeout
 )
@@ -63,9 +65,14 @@ func (p *port) getTimeout() time.Duration {
 	return max(p.getPath().timeout, p.getFeedbackTimeout(false))
 }
 
-// getUrgentTimeout is getTimeout for an urgent datagram.
+// getUrgentTimeout is getTimeout for an urgent datagram. Urgent messages are too rare to measure a contended mesh, on which
+// a retry follows the first transmission into the same queues.
 func (p *port) getUrgentTimeout() time.Duration {
-	return max(p.getPath().timeout/2, p.getFeedbackTimeout(true))
+	timeout := max(p.getPath().timeout/2, p.getFeedbackTimeout(true))
+	if p.getPath().heldDelay > 0 {
+		timeout = max(timeout, p.getFeedbackTimeout(false)/urgentSpeedup)
+	}
+	return timeout
 }
 
 // recordFeedback takes the delay of a receipt for a push. A sample counts as at most twice the timeout, because a paused or

@@ -61,3 +61,19 @@ func TestSlowPathsDelayNoUrgentRetryAndNoLaterOne(t *testing.T) {
 	s.Run(feedbackLifetime + time.Second)
 	require.Less(t, measureRetry(func() ID { return s.sendText(0, "text", 1) }), 400*time.Millisecond)
 }
+
+func TestUrgentMessageIsNotRepeatedWithinTheDelayOfAContendedMesh(t *testing.T) {
+	s, counts := newSwarm(t, 1, 2, 2), map[byte]int{}
+	s.Hold = 300 * time.Millisecond
+	s.Filter = func(d harness.Datagram) bool {
+		counts[getKind(d)]++
+		if max(d.Origin.ID, d.Destination) == mesh.HandheldID(1) {
+			s.Deliver(d, s.Hold/2)
+			return false
+		}
+		return true
+	}
+	s.Run(time.Second)
+	s.waitForState(s.sendMayday(0, 1), Delivered)
+	require.Equal(t, 2, counts[kindDeliver]+counts[kindAnnouncement], "one from the sender and one from its drone")
+}
