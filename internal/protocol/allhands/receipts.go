@@ -23,6 +23,8 @@ const (
 	// On a contended channel, these three grow by the given multiples of the hop delay. The next level of the tree reports
 	// three delays later than the previous, and a tree has up to about 24 levels.
 	reportHopCount, settleHopCount, collectionHopCount = 1, 6, 144
+	// maxCollectionTimeout bounds how long the drones keep an entry that all recipients have, if its root is lost.
+	maxCollectionTimeout = 40 * time.Second
 	// A link with more than maxFloodBacklogBytes queued gets no flood of states. Repair then covers them at its own pace.
 	maxFloodBacklogBytes = 4 * maxBacklogBytes
 )
@@ -75,7 +77,7 @@ func (l *Log) endDueCollections() {
 		return
 	}
 	now, hopDelay := l.environment.Clock.Now(), l.getHopDelay()
-	timeout := collectionTimeout + collectionHopCount*hopDelay
+	timeout := min(collectionTimeout+collectionHopCount*hopDelay, maxCollectionTimeout)
 	for _, e := range l.collecting.All() {
 		switch age := now - e.arrivedAt; {
 		case e.isDeleted || age >= timeout:
