@@ -14,6 +14,8 @@ const (
 	maxFeedbackTimeout = 10 * time.Second
 	// urgentSpeedup is the least ratio of the delays of ordinary and urgent datagrams on a contended mesh.
 	urgentSpeedup = 5
+	// minSharedUrgentTimeout covers a handover or a detour on a shared channel, neither of which loses a datagram.
+	minSharedUrgentTimeout = 300 * time.Millisecond
 	// feedbackLifetime ends an estimate without new samples, so that a past congestion delays no retry.
 	feedbackLifetime = maxFeedbackTimeout
 )
@@ -69,8 +71,8 @@ func (p *port) getTimeout() time.Duration {
 // a retry follows the first transmission into the same queues.
 func (p *port) getUrgentTimeout() time.Duration {
 	timeout := max(p.getPath().timeout/2, p.getFeedbackTimeout(true))
-	if p.getPath().heldDelay > 0 {
-		timeout = max(timeout, p.getFeedbackTimeout(false)/urgentSpeedup)
+	if p.network.GetChannel(p.getPath().Peer.ID).ID != 0 {
+		timeout = max(timeout, minSharedUrgentTimeout, p.getFeedbackTimeout(false)/urgentSpeedup)
 	}
 	return timeout
 }
