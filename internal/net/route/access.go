@@ -56,7 +56,6 @@ func (a *accessControl) runTimers() {
 		a.roamer.Tick()
 	}
 	a.router.releaseParked(now)
-	a.router.hedgeOverdue(now)
 }
 
 func (a *accessControl) reviewClients(now time.Duration) {

@@ -41,7 +41,6 @@ type forwarder struct {
 	directory   *directory // nil on a handheld
 	sealer      sealer
 	parking     parkingQueue
-	hedger      hedger
 
 	handlers      [mesh.ProtocolCount]mesh.Handler
 	loopback      []loopbackDatagram
@@ -190,7 +189,6 @@ func (f *forwarder) originateDatagram(destination mesh.NodeID, protocol mesh.Pro
 
 func (f *forwarder) sendEnvelope(next *neighbor, e *envelope, class mesh.Class, now time.Duration) bool {
 	f.header = e.appendHeader(f.header[:0], now)
-	f.watchEnvelope(next, e, class, now)
 	pathDistance := 0
 	if len(e.trace) > 0 { // a handheld does not know it
 		pathDistance = len(e.trace)*hopDistance + e.remaining
