@@ -13,7 +13,7 @@ const (
 	// maxFeedbackTimeout keeps the partner's first announcement within the recipient's blockedTimeout.
 	maxFeedbackTimeout = 10 * time.Second
 	// urgentSpeedup is the least ratio of the delays of ordinary and urgent datagrams on a contended mesh.
-	urgentSpeedup = 5
+	urgentSpeedup = 8
 	// minSharedUrgentTimeout covers a handover or a detour on a shared channel, neither of which loses a datagram.
 	minSharedUrgentTimeout = 300 * time.Millisecond
 	// feedbackLifetime ends an estimate without new samples, so that a past congestion delays no retry.
