@@ -19,6 +19,9 @@ const (
 	expediteInterval, expediteBurst = time.Second, 4
 	// expediteDuration covers a handover that is in progress when the entry arrives.
 	expediteDuration = time.Second
+	// maxExpeditedHold is the Link.Hold from which a mesh link is too loaded for it. All drones would transmit within 100 ms,
+	// and the collisions lower the radios' rates for long enough to overload the mesh.
+	maxExpeditedHold = 250 * time.Millisecond
 	// arrivalCheckInterval is the period in which a drone with an expedited entry looks for new clients.
 	arrivalCheckInterval = 20 * time.Millisecond
 )
@@ -37,6 +40,15 @@ func (l *Log) expediteEntry(e *entry) {
 		l.paidUntil, l.expedited = paidUntil, append(l.expedited, e)
 		l.timers.ScheduleWithin(&l.arrivalTimer, arrivalCheckInterval)
 	}
+}
+
+// isExpedited reports whether e goes to peer without waiting for a batch.
+func (l *Log) isExpedited(e *entry, peer mesh.NodeID) bool {
+	if !slices.Contains(l.expedited, e) {
+		return false
+	}
+	link, _ := l.network.GetLink(peer)
+	return peer.IsHandheld() || link.Hold < maxExpeditedHold
 }
 
 func (l *Log) checkArrivals() {

@@ -93,3 +93,18 @@ func TestMaydayOvertakesBatchesThatDoNotArrive(t *testing.T) {
 	sent := s.publishEntry(0, PriorityMayday, 200, false)
 	s.waitUntil(5*batchTimeout, "the last handheld has it", func() bool { return s.handhelds[5].hasReceived(sent.ID) })
 }
+
+func TestLoadedMeshLinkCarriesAnExpeditedEntryInItsBatch(t *testing.T) {
+	s, classes := newLine(t, 4, 4, 0), map[mesh.NodeID]mesh.Class{}
+	s.Hold = maxExpeditedHold
+	s.Filter = func(datagram harness.Datagram) bool {
+		if _, isKnown := classes[datagram.Destination]; !isKnown && len(datagram.Payload) > 200 {
+			classes[datagram.Destination] = datagram.Class
+		}
+		return true
+	}
+	sent := s.publishEntry(0, PriorityMayday, 200, false)
+	s.waitUntil(time.Second, "the last handheld has it", func() bool { return s.handhelds[3].hasReceived(sent.ID) })
+	require.Equal(t, mesh.ClassRepair, classes[d(3)])
+	require.Equal(t, mesh.ClassUrgent, classes[h(3)])
+}

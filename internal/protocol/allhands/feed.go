@@ -85,7 +85,7 @@ func (l *Log) queueEntry(peer mesh.NodeID, e *entry, flags recordFlags) *feed {
 		queue = &current.queues[queueRequestedUrgent]
 	} else if isUrgent {
 		queue = &current.queues[queueUrgent]
-		current.isAwaited = current.isAwaited || flags.has(flagConfirmation) || slices.Contains(l.expedited, e)
+		current.isAwaited = current.isAwaited || flags.has(flagConfirmation) || l.isExpedited(e, peer)
 	}
 	queue.Set(e, queue.Get(e)|flags)
 	return current
