@@ -161,6 +161,8 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Few frames for each job](few-frames-per-job.md)
 - [Second copies on a crowded channel](copy-slots.md)
 - [A second transport for shared channels](burst-transport.md)
+- [Maydays, urgent retries and pictures on a shared channel](maydays-on-a-shared-channel.md)
+- [Detours around a blocked link](detours.md)
 - [Which drones become neighbors on a shared channel](mesh-topology.md)
 - [Link state on a shared channel](mesh-link-state.md)
 - [Settings of the mesh radio](mesh-radio-settings.md)
