@@ -52,5 +52,8 @@ unanswered retries, and a handheld three timeouts. An answer returns that time. 
 
 At 52c4f622, with the other layers' changes too, the small overload delivers all 11,195 messages, the last 34 s late, with an urgent p99 of 0.6 s. Jobs get 9.5 a second during the surge, and 81% are on time from 3 s after it.
 
+**The full `wifi-overload.yaml` still collapses.** At 00ba4590, with 8 jobs a second and a surge of 4,700 messages a second for 8 s, 6,091 of 40,203 messages arrive within 24 s, and 36% of the jobs are on time. The windows close to
+590 transmissions a second, but the 20 MHz mesh of 150 drones stays 92% busy with 5,812 reroutes and 8,078 relayed directory datagrams a second. It also collapses at 15 jobs and 250 messages a second, so no window can keep it stable yet.
+
 **The throttle remains** for links that share no channel, and for a lagging processor. Its five cases are fitted to overload trials that a window would have to pass anew, and I did not try that.
 The change adds `flow_control.go` and one packet type, Wait: without it a sender cannot tell a waiting submission from a lost one.

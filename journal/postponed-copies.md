@@ -45,4 +45,5 @@ that the drone has delivered and may still lose, and it confirms nothing but rec
 | Partners among near neighbors | The mesh now selects only four to six near links, and custody already chooses among those. Preferring the fastest of them changed nothing: message p99 2,913 and 3,552 ms instead of 2,922 and 3,554, at 100 jobs and 1,667 messages a second on `wifi.yaml`, seeds 2 and 3 |
 
 With all layers at 52c4f622, `wifi-small.yaml` at its full load for 20 s takes 5.85 and 5.76 frames for each message on the seeds 2 and 3. That count includes beacons, retries and the signals of jobs.
-The change adds one duration, `maxCopyDelay`, and one flag in a submission.
+On 150 drones at 100 jobs and 1,667 messages a second it is 11 to 12, because the beacons, the signals of jobs and the maydays to all hands are divided among fewer messages. 5,000 messages a second alone took 5.4 at 7ee91bdb.
+`peak.yaml` for 10 s (seed 41, 00ba4590) keeps an `acknowledged_p99_ms` of 210, with a message p99 of 128 ms. The change adds one duration, `maxCopyDelay`, and one flag in a submission.
