@@ -38,7 +38,7 @@ var mutations = []mutation{
 	{"unknown-job-loses-result", jobTests, []edit{{"protocol/job/correction_outbox.go", "if t.result != nil &&", "if false &&"}}},
 	{"refused-piece-ignored", custodyTests, []edit{{"protocol/custody/record.go", "s.handleWrite(c, revision, err)", "_ = revision"}}},
 	{"late-packet-proves-life", custodyTests, []edit{{"protocol/custody/peer.go", "link.Peer, link.AnsweredTime", "link.Peer, t.getNow()"}}},
-	{"dead-partner-trusted", custodyTests, []edit{{"protocol/custody/peer.go", "p.Incarnation == incarnation && now < p.aliveAt+limit && len(p.pingTimes) < deadPingCount", "limit > 0"}}},
+	{"dead-partner-trusted", custodyTests, []edit{{"protocol/custody/peer.go", "p.Incarnation == incarnation && now < p.aliveAt+limit+p.heldRoundTrip && len(p.pingTimes) < deadPingCount", "limit > 0"}}},
 	{"no-reconciliation", custodyTests, []edit{{"protocol/custody/peer.go", "p.Incarnation != 0 && p.Incarnation != alive.Incarnation", "false"}}},
 	{"have-keeps-own-round", custodyTests, []edit{{"protocol/custody/deletion.go", "c.round = round{}\n\treturn true", "return true"}}},
 	{"have-of-any-round", custodyTests, []edit{{"protocol/custody/deletion.go", "have.nonce != c.round.nonce || ", ""}}},
