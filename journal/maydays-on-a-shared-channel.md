@@ -45,7 +45,7 @@ Receipts wait for another frame. With the deliveries in batches, that took the h
 | The collection, reports and setsync grow with the hop delay. The first bound, 74 s, kept delivered entries for longer than the random trials allow, so it is 40 s | | Not measured alone |
 | An urgent retry waits at least 300 ms on a shared channel. It used to follow the first copy into the same queue after 100 ms | 85 mesh hops for each urgent message in an overload | Not measured in an overload |
 | Pictures: timeouts and window grow with the path delay (100/1800, 15% reports; the run also has a first version of the previous row) | 579 requests and 117 duplicates for 210 attachments | 276 and 77 |
-| A handover no longer counts as lost coverage for the mission log | A comparison with every post after about one handover in four | None |
+| A handover no longer counts as lost coverage for the mission log | A comparison with every post after about one handover in four (estimated) | None |
 
 At 100/1500, setsync sends about 180 packets a second without maydays and 430 with them, all in batches, beside 18,000 forwarded datagrams.
 
