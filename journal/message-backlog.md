@@ -68,3 +68,17 @@ handhelds shared one process, which got a flat 0.4 cores during the load and a w
 saturated (emulator lag p99 287 ms), and that process needed more than its fair share. In a profile of the first 10 s, a
 quarter of its time was first-contact X25519. The launcher now spreads such a group over more processes. The one run since had
 even less of the host (lag p99 328 ms, every group late), so that change is not yet confirmed on real processes.
+
+## A last hop whose queue shrank with its share
+
+On a path with 100 ms links, one seed in 60 delivered 396 messages in 9.4 s instead of about 5. Several drones shared the recipient's radio, so one link's measured rate fell to a quarter.
+Its queue limit followed that rate, and it dropped 25 requested messages, each of which then waited 3 s for its request to expire.
+
+| Option | Slowest of 60 seeds | Dropped datagrams |
+|---|---|---|
+| Before | 9.4 s | 25 |
+| Requests ignore the measured feedback timeout, which was the first suspect | 9.4 s | 25 |
+| A relay tries another neighbor when a queue is full | 9.4 s, because the full queue was the last hop's | 25 |
+| **The limit follows the radio's typical link rate**, at which the previous hop sends | 7.96 s | 0 |
+
+The 7.96 s of seed 4 have another cause, which is not known. The test's limit is 8 s.

@@ -215,7 +215,12 @@ func (l *Layer) Send(to *Neighbor, class mesh.Class, header, payload []byte) boo
 	}
 	q := &to.queues[getQueueClass(class)]
 	// One retransmission on the previous hop releases a round trip's worth of datagrams at once.
-	pathBytes := int(to.GetBytesPerSecond() * to.roundTrip.getBase().Seconds())
+	// That hop sends at the rate of a typical link, also while other senders reduce this one's.
+	rate := to.GetBytesPerSecond()
+	if !to.isShared {
+		rate = max(rate, min(to.radio.typicalLinkRate, to.radio.getCapacity()))
+	}
+	pathBytes := int(rate * to.roundTrip.getBase().Seconds())
 	if !q.hasCapacity(class, length, min(4*pathBytes, 2*queueLimitBytes[mesh.ClassBulk])) {
 		l.countEvent("link_queue_full")
 		return false
