@@ -81,3 +81,8 @@ is capped at the command post. So no interval changed. These did, each without a
 | f8f3d34d | 1,748 | 2,676 |
 | With this directory | 1,791 | 2,674 |
 | With the threshold | 1,693 | 2,488 |
+| The same after later changes of packets | 1,763 | 2,291 |
+| With the threshold also while another carrier has all messages | 1,732 | 2,285 |
+
+The last row was needed because seed 31 rose to 1,840: a message that came to a holder after the departure ended the threshold for all its recipient's messages. Counting unconfirmed loadings
+changed nothing. Three of twelve seeds miss a ferry with and without it. The test remains sensitive: it passes with 1,601 of 1,674 copies, and a third drone above 50% would fail it.

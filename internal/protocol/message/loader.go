@@ -135,12 +135,14 @@ func (l *loader) assignFerries(all []itinerary) {
 	}
 }
 
-// selectLikelyDepartures omits the candidates that will probably stay, if a carrier has confirmed all of t's messages and
-// has lately left with them. Most drones with a low risk of isolation stay, and each would get all those messages again.
+// selectLikelyDepartures omits the candidates that will probably stay, if a carrier has lately left and it or another has
+// confirmed all of t's messages. Most drones with a low risk of isolation stay, and each would get all those messages again.
 func (t *destination) selectLikelyDepartures(candidates []itinerary) []itinerary {
 	const minRisk = 0.5
-	index := slices.IndexFunc(t.carriers, func(c *carrier) bool { return c.wasAway && c.isCurrent && t.Clock.Now()-c.loadedAt < maxMotionHorizon })
-	if index < 0 || t.isReachable(t.carriers[index].drone) {
+	isRecent := func(c *carrier) bool { return t.Clock.Now()-c.loadedAt < maxMotionHorizon }
+	hasLeft := func(c *carrier) bool { return c.wasAway && isRecent(c) && !t.isReachable(c.drone) }
+	hasAll := func(c *carrier) bool { return c.isCurrent && isRecent(c) }
+	if !slices.ContainsFunc(t.carriers, hasLeft) || !slices.ContainsFunc(t.carriers, hasAll) {
 		return candidates
 	}
 	return slices.DeleteFunc(slices.Clone(candidates), func(candidate itinerary) bool { return candidate.excursion < minRisk })
