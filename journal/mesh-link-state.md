@@ -22,6 +22,6 @@ Requests for a new number, as in Babel, would cross the swarm twice at 300 ms a 
 
 **Holding a broken link** for 4 s keeps blockages out of the lists: of about 6 breaks a second, 0.2 end a hold.
 
-**1,000 drones** (31 km square, idle) were ready after 22 s, and sent 6.9 KB/s each, because every ended hold was an urgent wave through all of them. Urgency now ends 32 hops of cost from the origin. The run was not repeated.
+**1,000 drones** (31 km square, idle) were ready after 22 s, and sent 6.9 KB/s each, because every ended hold was an urgent wave through all of them. Urgency now ends 32 hops of cost from the origin. A second run did not finish within 200 s of processor time, so the gain is unmeasured.
 
 The change added one packet type, the update. The distance vector's code is as it was before 54b19aea.
