@@ -26,6 +26,11 @@ and assumed that a radio senses eight drones. It senses far more, so the 22-dron
 | 1ae4d6e5 | 41 to 340 | 13 | 6 ferries, 4 late third copies, 2 late repairs, **1 loss of all copies** |
 | 9494a7ea | 1000 to 1399 | 14 | 12 late third copies, 2 late repairs |
 | 369bbdcf | 2000 to 2499 | 9 | 6 late third copies, 2 spare copies released late, 1 refusal of new jobs on a saturated mesh |
+| 0b2beba9 | 3000 to 3699 | 7 | 5 late or missing copies, 1 late repair, 1 late release |
+| 34f86a67 | 4000 to 4599 | 5 | 2 late third copies, 3 backlogs that drain slowly on a saturated mesh |
+| d71f26b3 | 5000 to 5499 | 5 | 2 refusals of new jobs, 2 with open messages after 60 s, 1 message or receipt that no ferry carried in time. I traced none of them |
+
+At 0b2beba9, the 1,000 trials from seed 8800000 on the reference radio model all pass.
 
 | Fault | Cause | Fix |
 |---|---|---|
@@ -40,7 +45,8 @@ The host had a load of 60 to 95 on 32 cores.
 
 | Run | Result |
 |---|---|
-| `record`, with `scenario.yaml` on `three_radio` and inputs of 20 and 100 KB; 20 drones and 52 HTTP clients, seeds 1 and 2 | No violation of P1 to P3. Seed 1 had 705 jobs and 4,722 messages, and its recorder lagged by 144 ms. Seed 2 broke `P4-refusal-time` twice, for jobs with a deadline of 60 s that were still `pending` at a restart. The documents allow that, and the rule does not know it |
+| `record`, with `scenario.yaml` on `three_radio` and inputs of 20 and 100 KB; 20 drones and 52 HTTP clients, seeds 1, 2 and 4000 | No violation of P1 to P3, after [one rule was corrected](test-changes.md). Seed 1 had 705 jobs and 4,722 messages, and its recorder lagged by 144 ms. Seed 2 broke `P4-refusal-time` twice, for jobs with a deadline of 60 s that were still `pending` at a restart. The documents allow that, and the rule does not know it |
+| The same with seed 5000, at d71f26b3 | **Fails.** No acknowledged message was lost, but see the first open point. `api-late` also fails for a job that was refused after a restart and after its deadline, with `late: false` |
 | `bench test/independent/wifi.yaml`, over 15 runs, some of them with all processes on one busy core | No violation of a safety rule. About half of the messages needed no copy, and none was acknowledged before two syncs. Most runs miss P5 (96 to 99% where I looked), under a fault every 2 s |
 | 53 real files through `up` on Wi-Fi: all 13 raw files and the 40 largest JPEGs. The nearest drone was wiped every 7 s, and the handheld was killed every 9 s | All results equal those of `swarmnet scan` (116 detections). After a further restart, each preview was a JPEG file; I did not look at them |
 
@@ -57,6 +63,16 @@ CI runs `wifi.yaml` with `check --safety`.
 
 ## Open
 
-- The target of 5 s for a repair does not hold under overload.
+- **A backlog can stall for a minute.** With seed 5000, a handheld returned after 42 s without coverage. 26 of its messages stayed `queued` until the record ended 55 s later, and two team mates lacked them, although both got other messages.
+  Its later all-hands message reached those two as `early` and became `stored`, which breaks `P3-acknowledged-prefix`. The cause is not known. The simulator shows a similar tail, and delivers everything in the end:
+
+  | Code | Last delivery in s, for four seeds of that scenario with 240 messages/s; the load ends at 60 s |
+  |---|---|
+  | 0b2beba9 | 94, 66, 71, 65 |
+  | d71f26b3 | 86, 77, 100, 80 |
+  | d71f26b3 with `protocol/message` of 0b2beba9, whose feedback timeout is at most 5 s | 83, 67, 83, 67 |
+
+- With 1,500 messages/s on 20 drones of `europe` and no fault, maydays have a p99 of 6 to 7 s. On `three_radio` it is 0.13 s.
+- The target of 5 s for a repair does not hold under heavy load with several faults.
 - On `europe`'s long ladder, a sender can show two copies 15 s after the last fault. In the cases that I read, the third copy mostly existed and its notice was late.
 - A delivered all-hands entry can stay on the drones for 74 s, and a former holder's copy for over a minute.

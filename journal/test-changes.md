@@ -1,6 +1,6 @@
 # Check of the tests that changed with the Wi-Fi redesign
 
-The reviewer, a model, wrote none of the redesign. It read every modified or deleted test, and every change of the testbed and the scenarios, since commit afee5ffb.
+The reviewer, a model, wrote none of the redesign. It read every modified or deleted test, and every change of the testbed and the scenarios, from commit afee5ffb to d71f26b3.
 [The fault check](check-of-wifi.md) is separate.
 
 ## Tests
@@ -10,12 +10,14 @@ The reviewer, a model, wrote none of the redesign. It read every modified or del
 | `TestMessagesCrossAPartitionWithoutGPS` | Commits around bf3a7ddd allowed three copies of a message instead of two | Weaker. Its owner then fixed the loader (b44be8e7), and the file again equals that of afee5ffb |
 | `TestLightLoadFinishesOnEachWiFiProfile` | It compared busy time and airtime on the mesh channel only | Weaker. It now also compares the sums of the other channels. One access channel can have 0.2% of airtime, and differed by just over a third |
 | `TestHandheldsLeaveADroneThatRefusesWork` | A new case raised the limit for a draining drone from 3 to 5 s | Weaker. That case has 3 s again |
-| `route.TestWrongAdvertsCauseNoStormAndLeaveNoTrace` | It sends a datagram from each drone before it follows the next hops | Another contract: a wrong cached record may stay until it is used. Each of those first datagrams must arrive within 1 s, which is new. Accepted |
+| `TestCrowdSpreadsOverSeveralDrones` | It required a link at any moment within 1.6 s of the crash, instead of at its end | Weaker. It now requires both |
+| `allhands.TestCollectionOutlastsTheHoldsOfALongPath` | 12 drones instead of 20, when bb96186a bounded the collection to 40 s | **Weaker, and not restored**: it fails with 20. The test is as new as the mechanism. An early end costs traffic and no delivery, and the longer collection broke the trials' limit of 60 s |
+| `route.TestWrongAdvertsCauseNoStormAndLeaveNoTrace` | It exchanges a datagram and a reply with each drone before it follows the next hops | Another contract: a wrong cached record may stay until a reply replaces it. Each of those first datagrams must arrive within 1 s, which is new. Accepted |
 | `route.TestNeighborsAgreeOnAnAbsence…`, `TestSimultaneousObservations…` | Rewritten for news instead of beacons | The same leads, offsets and assertions |
 | `link.TestMessagesShareFrames…WithLateAcknowledgements` | Replaced by `TestMessagesAndAcknowledgementsShareFramesOnAContendedChannel` | Another contract: frames are shared when the survey shows contention, and no longer when acknowledgements are late. The new bound is 30 frames, where the old one was 125 |
 | `executor.TestPreviewAndCropsShowWhatWasScanned` | It selects the full counts | As strict for that form. The quantized form has its own tests |
 | `TestNodesChangeChannelsOverhearAndLeaveAfterARadar` | The node, not the test, now takes the radar notice | Stricter: the radio must be off after 0.2 s |
-| `TestHandheldsJoinADroneNearBy`, `TestDistantHandheldFinds…` | Both ends of a link must be up; the handheld is 350 m farther away | Stricter |
+| `TestHandheldsJoinADroneNearBy`, `TestDistantHandheldFinds…` | Both ends of a link must be up; the handheld is farther away, and has a second case on channels with radar detection | Stricter than their first versions |
 | `TestHiddenSendersDoNotOverloadTheirChannel`, `api.TestNewPersonsMaydayStaysApart…` | Former known issues | The same assertions, and more |
 | `console.TestRandomHistoriesConverge` | A further operation | The oracle is stricter, but each seed has another history |
 | `message.TestRandomFaults…`, `rowstream`'s tests | Further cases | The former cases are unchanged |

@@ -261,11 +261,14 @@ func TestCrowdSpreadsOverSeveralDrones(t *testing.T) {
 	failed := f.drones[4].id
 	stranded := slices.DeleteFunc(slices.Clone(f.handhelds), func(n *node) bool { return f.findDroneOf(n.id) != failed })
 	f.Kill(failed)
+	killedAt := f.Now()
 	f.waitUntil(1600*time.Millisecond, "link of nine in ten of its handhelds", func() bool {
 		stranded = slices.DeleteFunc(stranded, func(n *node) bool { return !slices.Contains([]mesh.NodeID{0, failed}, f.findDroneOf(n.id)) })
 		return len(stranded) < counts[failed]/10
 	})
+	f.Run(killedAt + 1600*time.Millisecond - f.Now())
 	after := f.countClients()
+	assert.Less(t, after[0]+after[failed], counts[failed]/10, "%v, and then %v", counts, after)
 	assert.Less(t, slices.Max(slices.Collect(maps.Values(after))), 100, "%v, and then %v", counts, after)
 }
 
