@@ -87,7 +87,7 @@ func (c *Custodian) queueSubmission(s *pendingSubmission) {
 		c.reportWait(earlier)
 	case c.held[s.envelope.id] != nil:
 		c.acceptSubmission(s)
-		c.reportSlowCopy(s.envelope.id, c.Clock.Now()-s.queuedAt)
+		c.reportSlowCopy(s.envelope.id, min(c.Clock.Now()-s.queuedAt, c.getTimeout())) // it may have been queued long before its submission
 	case c.custody.CheckAdmission(s.item, len(s.item.Body)) != nil: // it gets a refusal
 		c.acceptSubmission(s)
 	case f.waiting.Len() == 0 && float64(f.usedCount) < f.limit:
