@@ -21,7 +21,7 @@ So a rule can only choose which histories it gets wrong. An open mayday that its
 |---|---|
 | Mark the cancellation as "for all earlier maydays", and let the fold compare clocks | Rejected on paper. C, a lost disk and M with a slow clock would end a live mayday, after one disk fault. The fold cannot see which disk is the present one |
 | Store every intent for good | Rejected on paper. Any image from after any cancellation would end the maydays since, which is [the earlier objection](mission-log-check.md) |
-| **Store an intent only on a disk that has not caught up since it was blank or restored** | Chosen |
+| **Store an intent only on a disk that has not caught up since it was blank or restored** | Chosen for a mayday's position. [Withdrawn](#the-stored-cancellation-ended-a-live-mayday) for a cancellation |
 
 A stored intent is dropped by `swarmnet restore`, and at the first start after a complete comparison with a command post. A stored cancellation also needs the higher Lamport clock, which it lacks if the mayday knew it or is later by the time of day.
 Ending a live mayday now takes all of these: a cancellation from a disk that has never caught up, a mayday from another disk that has not heard of it, a clock that is behind on that disk, and the first disk put back without `swarmnet restore`.
@@ -35,3 +35,10 @@ A position has no safe side, so the stored mayday wins, as the likelier history,
 
 One record for each mayday or cancellation until the first comparison, in the write of its message. No packet type and no duration constant. `replica/author.go` lost 45 lines to `replica/intent.go`, which has 190.
 800 random histories pass (`-histories 800`); their images are put back without a mark, and their clocks step by hours.
+
+## The stored cancellation ended a live mayday
+
+The four conditions above looked too unlikely to matter. That was a wrong guess: within two hours, a run of the default 24 histories met all of them (seed 23), and a post ended a mayday that had an assignee.
+The blank disk cancelled at operation 24, was copied at 67 and put back at 158. The mayday came at 127, with a clock that was five hours behind.
+
+The oracle keeps its rule, and a cancellation's intent is no longer stored. The first history is again a known issue: its mayday stays open until the sender cancels again. `TestStoredCancellationSparesALaterMayday` now also has the case with all four conditions.

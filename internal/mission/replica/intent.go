@@ -16,9 +16,10 @@ import (
 
 // A mayday or a cancellation cannot name the maydays that a lost disk had. Its author therefore keeps an intent, and completes
 // the event when one of those arrives. An intent lasts for its run. On a blank or restored disk that has not caught up with a
-// command post, it also outlasts a restart. See journal/intents-after-a-lost-disk.md.
+// command post, that of a mayday also outlasts a restart. That of a cancellation never does: an image of the disk may have been
+// put back, and a mayday that returns to it may be later than the cancellation. See journal/intents-after-a-lost-disk.md.
 const (
-	// intentPrefix is followed by the kind of an event, a slash and its phone. The value is an intent in JSON.
+	// intentPrefix is followed by the kind of an event, a slash and its phone. The value is the intent of a mayday in JSON.
 	intentPrefix = "mission/intent/"
 	// caughtUpKey holds the store's restore ID at the first complete comparison with a command post.
 	caughtUpKey = "mission/caught-up"
@@ -39,10 +40,6 @@ type intent struct {
 	Groups         []string
 	Address        string
 	IncludesSender bool
-
-	// isRecovered marks an intent of an earlier run. An image of the disk may have been put back since, so an
-	// event that this disk lacks may also be later than the intent.
-	isRecovered bool
 }
 
 // intentTable holds the intents by their keys.
@@ -63,7 +60,7 @@ func (r *Replica) recoverIntents() {
 	caughtUpID, err := r.config.Store.Get(caughtUpKey)
 	r.intents = intentTable{map[string]*intent{}, map[message.ID]bool{}, err == nil && bytes.Equal(caughtUpID, restoreID)}
 	for record, err := range r.config.Store.Read(store.KeyRange{Prefix: intentPrefix, IsResidentOnly: true}) {
-		recovered := &intent{isRecovered: true}
+		recovered := &intent{}
 		if err == nil && !r.intents.isCaughtUp && json.Unmarshal(record.Value, recovered) == nil && bytes.Equal(recovered.RestoreID, restoreID) {
 			r.intents.byKey[record.Key], r.author.lastClock = recovered, max(r.author.lastClock, recovered.Clock)
 		} else if record.Key != "" {
@@ -95,6 +92,8 @@ func (r *Replica) recordIntent(record *event.Record, request message.Request, op
 	key := getIntentKey(record.Kind, record.Phone)
 	if r.intents.byKey[key] = added; r.intents.isCaughtUp {
 		return nil
+	} else if record.Kind == event.KindCancellation {
+		return operations
 	}
 	return append(operations, store.Operation{Key: key, Value: encodeJSON(added), IsUrgent: request.Urgent})
 }
@@ -126,15 +125,13 @@ func (r *Replica) dropIntent(key string) {
 
 // completeCancellation takes each new event. An own mayday of an earlier run, from a peer or an import, precedes every
 // cancellation of this run, whatever the clocks say. One that was meant for all earlier maydays is sent again for that mayday alone.
-//
-// A recovered cancellation also needs the higher Lamport clock. A mayday that knew it, or that is later by the time of day, stays open.
 func (r *Replica) completeCancellation(step *input, t *transaction) {
 	mayday := step.record
 	if step.peer == 0 && mayday.Witness == 0 || mayday.Kind != event.KindMayday || mayday.GetAuthor() != r.self || r.intents.maydayIDs[mayday.ID] {
 		return
 	}
 	sent := r.intents.byKey[getIntentKey(event.KindCancellation, mayday.Phone)]
-	if sent == nil || sent.isRecovered && mayday.Clock >= sent.Clock || !r.isOfSamePerson(t, sent, mayday) {
+	if sent == nil || !r.isOfSamePerson(t, sent, mayday) {
 		return
 	}
 	if cancellation, _, _ := event.Describe(sent.Content); !slices.Contains(cancellation.Except, mayday.ID) {

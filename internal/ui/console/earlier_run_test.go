@@ -11,6 +11,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/mission/event"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/store"
+	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 )
 
 func TestMaydayThatAPeerSuppliesAgainIsNotCancelled(t *testing.T) {
@@ -128,17 +129,19 @@ func TestRestartKeepsWhatFollowedALostDisk(t *testing.T) {
 			m.requireDestination(2000)
 		})
 	})
-	t.Run("cancellation", func(t *testing.T) {
-		runMission(t, func(m *mission) {
-			sender := m.nodes[1]
-			m.send(sender, "", client.Mayday{Text: "trapped"}, allHands)
-			m.deliverAll()
-			m.eraseDisk(sender)
-			m.send(sender, "", client.Mayday{Cancel: true}, allHands)
-			m.restart(sender)
-			m.deliverAll()
-			m.requireNothingOpen(m.listNodes()...)
-		})
+}
+
+func TestKnownIssueRestartForgetsACancellationAfterALostDisk(t *testing.T) {
+	knownissue.Expect(t, "this history equals one in which the mayday is later than the cancellation")
+	runMission(t, func(m *mission) {
+		sender := m.nodes[1]
+		m.send(sender, "", client.Mayday{Text: "trapped"}, allHands)
+		m.deliverAll()
+		m.eraseDisk(sender)
+		m.send(sender, "", client.Mayday{Cancel: true}, allHands)
+		m.restart(sender)
+		m.deliverAll()
+		m.requireNothingOpen(m.listNodes()...)
 	})
 }
 
@@ -151,6 +154,7 @@ func TestStoredCancellationSparesALaterMayday(t *testing.T) {
 		"mayday knows the cancellation": {isClockBehind: true},
 		"mayday has the later time":     {isErased: true},
 		"image has caught up":           {isCaughtUp: true, isErased: true, isClockBehind: true},
+		"nothing shows the order":       {isErased: true, isClockBehind: true},
 		"image is marked as restored":   {isErased: true, isClockBehind: true, isRestored: true},
 	} {
 		t.Run(name, func(t *testing.T) {
