@@ -29,6 +29,7 @@ and assumed that a radio senses eight drones. It senses far more, so the 22-dron
 | 0b2beba9 | 3000 to 3699 | 7 | 5 late or missing copies, 1 late repair, 1 late release |
 | 34f86a67 | 4000 to 4599 | 5 | 2 late third copies, 3 backlogs that drain slowly on a saturated mesh |
 | d71f26b3 | 5000 to 5499 | 5 | 2 refusals of new jobs, 2 with open messages after 60 s, 1 message or receipt that no ferry carried in time. I traced none of them |
+| 3d4ecd32 | 6000 to 6299 | 4 | 2 late or missing copies, 2 with open work at the limit; not traced |
 
 At 0b2beba9, the 1,000 trials from seed 8800000 on the reference radio model all pass.
 
@@ -64,7 +65,7 @@ CI runs `wifi.yaml` with `check --safety`.
 ## Open
 
 - **A backlog can stall for a minute.** With seed 5000, a handheld returned after 42 s without coverage. 26 of its messages stayed `queued` until the record ended 55 s later, and two team mates lacked them, although both got other messages.
-  Its later all-hands message reached those two as `early` and became `stored`, which breaks `P3-acknowledged-prefix`. The cause is not known. The simulator shows a similar tail, and delivers everything in the end:
+  Its later all-hands message reached those two as `early` and became `stored`, which breaks `P3-acknowledged-prefix`. One cause is fixed below. The simulator shows a similar tail, and delivers everything in the end:
 
   | Code | Last delivery in s, for four seeds of that scenario with 240 messages/s; the load ends at 60 s |
   |---|---|
@@ -72,6 +73,9 @@ CI runs `wifi.yaml` with `check --safety`.
   | d71f26b3 | 86, 77, 100, 80 |
   | d71f26b3 with `protocol/message` of 0b2beba9, whose feedback timeout is at most 5 s | 83, 67, 83, 67 |
 
+  A drone reported the whole age of a queued message as its wait, and the sender then submitted nothing for up to 60 s. 3d4ecd32 fixes that (`message.TestTimeWithoutCoverageDoesNotLengthenTheWaitForASlowCopy`),
+  which takes the third seed from 100 to 79 s and leaves the others. **Seed 5000 still fails on real processes**: a restarted handheld had 18 undelivered messages, none acknowledged, 90 s after the last fault, while the scenario's load continued.
+  Its backlog moved very slowly, and I did not find why. `P3-flag` (13 `early` flags) and `P3-complete-list` (4) failed too. They may follow from the stall, since the checker does not see the scenario's own messages; I did not confirm that.
 - With 1,500 messages/s on 20 drones of `europe` and no fault, maydays have a p99 of 6 to 7 s. On `three_radio` it is 0.13 s.
 - The target of 5 s for a repair does not hold under heavy load with several faults.
 - On `europe`'s long ladder, a sender can show two copies 15 s after the last fault. In the cases that I read, the third copy mostly existed and its notice was late.
