@@ -52,6 +52,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Corrections are items in custody](correction-custody.md)
 - [Corrections, tombstones, callsigns and retention on real processes](check-of-corrections-and-retention.md)
 - [The promises on the Wi-Fi model](check-of-wifi.md), and [the tests that changed with it](test-changes.md)
+- [Causes of the failed fault trials on Wi-Fi](failed-wifi-trials.md)
 
 ## Network
 
