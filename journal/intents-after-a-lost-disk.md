@@ -38,7 +38,7 @@ One record for each mayday or cancellation until the first comparison, in the wr
 
 ## The stored cancellation ended a live mayday
 
-The four conditions above looked too unlikely to matter. That was a wrong guess: within two hours, a run of the default 24 histories met all of them (seed 23), and a post ended a mayday that had an assignee.
+The four conditions above looked too unlikely to matter. That was a wrong guess: a later run of the default 24 histories met all of them (seed 23), and a post ended a mayday that had an assignee.
 The blank disk cancelled at operation 24, was copied at 67 and put back at 158. The mayday came at 127, with a clock that was five hours behind.
 
 The oracle keeps its rule, and a cancellation's intent is no longer stored. The first history is again a known issue: its mayday stays open until the sender cancels again. `TestStoredCancellationSparesALaterMayday` now also has the case with all four conditions.
