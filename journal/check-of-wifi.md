@@ -76,6 +76,7 @@ CI runs `wifi.yaml` with `check --safety`.
   A drone reported the whole age of a queued message as its wait, and the sender then submitted nothing for up to 60 s. 3d4ecd32 fixes that (`message.TestTimeWithoutCoverageDoesNotLengthenTheWaitForASlowCopy`),
   which takes the third seed from 100 to 79 s and leaves the others. **Seed 5000 still fails on real processes**: a restarted handheld had 18 undelivered messages, none acknowledged, 90 s after the last fault, while the scenario's load continued.
   Its backlog moved very slowly, and I did not find why. `P3-flag` (13 `early` flags) and `P3-complete-list` (4) failed too. They may follow from the stall, since the checker does not see the scenario's own messages; I did not confirm that.
+  The same seed at 0b2beba9 delivered every message, with a p99 of 89 s against 103 s, and failed `P3-flag` 7 times. One run of each cannot show a regression.
 - With 1,500 messages/s on 20 drones of `europe` and no fault, maydays have a p99 of 6 to 7 s. On `three_radio` it is 0.13 s.
 - The target of 5 s for a repair does not hold under heavy load with several faults.
 - On `europe`'s long ladder, a sender can show two copies 15 s after the last fault. In the cases that I read, the third copy mostly existed and its notice was late.
