@@ -9,7 +9,7 @@ temporary traces, and to let the trial run past its limit.
 
 | Seeds | Commit | Cause | Kind | Open |
 |---|---|---|---|---|
-| 790392 | d71f26b3 | A half-open link | Livelock: it lasted until the run ended, 520 s later | Yes |
+| 790392 | d71f26b3 | A half-open link | Livelock: it lasted until the run ended, 520 s later | No |
 | 781016 | 62727a3e | An empty receipt overtakes an offer | Livelock that only wastes traffic | Yes |
 | 660168, 4552, 4016; 790176 | 34f86a67; d71f26b3 | The flow window stays at its minimum | Delay | Yes |
 | 781008; 4376, 660168 | 62727a3e; d71f26b3 | The upload backoff almost stops | Delay, or refusal | Yes |
@@ -25,9 +25,12 @@ acknowledged messages for a handheld of the same partition waited up to 140 s, a
 Links of d17 also had datagrams that stayed unacknowledged, until the messages arrived.
 
 d18 received no acknowledgement on the link after its 61st second. Each sample showed a new session, with the segments from
-sequence 0 in a lane of the third radio, which was still marked usable from an earlier session. One long round trip had raised the lane's
+sequence 0 in a lane of the third radio, which was still marked usable from an earlier session. The responder drops the packets of an unconfirmed session on that radio.
+One long round trip had raised the lane's
 timeout to 2.5 s, after an acknowledgement delay of 0.7 s. Each handshake replaced the session before that, so no probe began, and the link neither
 broke nor left the third radio. The first guess, a ferry that needs more crossings, was wrong: 30 further crossings did not end it.
+
+A new session now starts on the mesh radio, and discovers the third radio again. That shifts the runs on three radios: 790392 passes, and so does 790136, whose cause is not known to be the same.
 
 ## An empty receipt overtakes an offer
 

@@ -189,6 +189,9 @@ func (n *Neighbor) installSession(s *session) {
 	l.handshaker.retireSession(n)
 	s.startTime, s.initiation, s.response, s.receiver.gapReportTime = l.now, nil, nil, l.now
 	n.session, n.Peer.Incarnation, n.failureDetector = s, s.incarnation, newFailureDetector(&n.path)
+	if b, isBurst := n.transport.(*burstTransport); isBurst {
+		b.third.isUsable = false // the third radio cannot confirm a session; discoverThird finds it again
+	}
 	n.serveBy(l.now)
 	l.countEvent("link_handshakes")
 }

@@ -164,3 +164,23 @@ func TestBlockedLinkOffersItsDatagramsAndResumesWithoutABreak(t *testing.T) {
 		assert.Empty(t, sender.events)
 	}
 }
+
+// The responder drops the packets of an unconfirmed session on the third radio.
+func TestNewSessionIsConfirmedOnTheMeshRadio(t *testing.T) {
+	f, _ := newThirdRadioFixture(t)
+	f.otherBusyShare, f.thirdBusyShare = 0.8, 0.1
+	f.run(4 * time.Second)
+	f.measureDatagram(d(1), d(0), mesh.ClassMessage) // it discovers the neighbor's third radio
+	f.measureDatagram(d(1), d(0), mesh.ClassMessage)
+	f.run(2 * time.Second)
+	initiator, responder := f.getNode(d(1)).table.neighbors[d(0)], f.getNode(d(0)).table.neighbors[d(1)]
+	oldSession, droppedCount := responder.session, 0
+	f.observeSend = func(source mesh.NodeID, destination radio.Address, _ []byte, _ radio.Marking) {
+		if source == d(1) && responder.session == oldSession && radio.Role(destination>>bandShift) == radio.RoleThird {
+			droppedCount++
+		}
+	}
+	initiator.local.handshaker.requestHandshake(d(0), initiator.address)
+	f.runUntil(5*time.Second, func() bool { return responder.session != oldSession })
+	assert.Zero(t, droppedCount)
+}
