@@ -26,6 +26,7 @@ func addLauncherFlags(command *cobra.Command) *launcherFlags {
 	flags.StringVar(&f.config.DataDirectory, "data-dir", "", "directory for the nodes' disks, which are deleted after the run (default: the output directory)")
 	flags.StringSliceVar(&cluster.Hosts, "hosts", nil, "names or addresses of all hosts of a multi-host run, in the same order on each")
 	flags.IntVar(&cluster.Index, "host-index", 0, "zero-based index of this host in --hosts")
+	flags.IntVar(&cluster.AirHostCount, "air-hosts", 0, "run only the channels of radio.wifi on this many hosts at the start of --hosts (default: all channels on the first host, beside its nodes)")
 	flags.IntVar(&cluster.HandheldHostCount, "handheld-hosts", 0, "run the handhelds on this many hosts at the end of --hosts, and the drones on the others (default: both on all)")
 	flags.StringVar(&f.startTime, "start-time", "", "when all hosts start their processes, in RFC 3339 or Unix seconds")
 	flags.StringVar(&cluster.Secret, "secret", "", "text from which all hosts derive the same mission keys")

@@ -43,8 +43,10 @@ type AirChannel struct {
 	QueueDrops        uint64 `json:"queue_drops"`
 	PeerTableDrops    uint64 `json:"peer_table_drops"`
 	// MeanBusyFraction and Drones describe the time in which the drones on the channel sensed a carrier.
-	MeanBusyFraction Figure      `json:"mean_busy_fraction"`
-	Drones           []BusyDrone `json:"drones"`
+	// MeanSendingFraction is the part of it in which they sent.
+	MeanBusyFraction    Figure      `json:"mean_busy_fraction"`
+	MeanSendingFraction Figure      `json:"mean_sending_fraction"`
+	Drones              []BusyDrone `json:"drones"`
 }
 
 // AirUsage is the part of a channel's airtime that one kind of packet or of control frame took.
@@ -104,15 +106,16 @@ func (b *builder) summarizeChannel(statistics *wifi.Statistics) AirChannel {
 		summary.Airtime, summary.Kinds = summary.Airtime+airtime, append(summary.Kinds, AirUsage{wifi.GetKindName(kind), airtime, usage.Frames, usage.Packets})
 		summary.Retries, summary.RetryDrops, summary.QueueDrops = summary.Retries+usage.Retries, summary.RetryDrops+usage.RetryDrops, summary.QueueDrops+usage.QueueDrops
 	}
-	var busy mean
+	var busy, sending mean
 	for _, drone := range slices.Sorted(maps.Keys(statistics.Surveys)) {
 		if survey := statistics.Surveys[drone]; survey.SampledAt > 0 {
 			fraction, position := float64(survey.BusyTime)/float64(survey.SampledAt), b.Model.Trace.GetPosition(drone, b.LoadStart+b.scenario.DurationS.Duration()/2)
 			busy.add(fraction)
+			sending.add(float64(survey.TransmitTime) / float64(survey.SampledAt))
 			summary.Drones = append(summary.Drones, BusyDrone{drone, Figure(position.X), Figure(position.Y), Figure(fraction)})
 		}
 	}
-	summary.MeanBusyFraction = busy.get()
+	summary.MeanBusyFraction, summary.MeanSendingFraction = busy.get(), sending.get()
 	return summary
 }
 
@@ -128,8 +131,8 @@ func (a *Air) getSections() (sections []section) {
 				shares = append(shares, fmt.Sprintf("%s %.0f%%", usage.Kind, 100*share))
 			}
 		}
-		sections = append(sections, section{"channel", fmt.Sprintf("%d: %v frames at once (%s), busy %s; %s collided, %d retries; dropped %d after retries, %d by queues, %d by peer tables",
-			c.Channel, c.Airtime, strings.Join(shares, ", "), c.MeanBusyFraction.FormatPercent(), c.CollisionFraction.FormatPercent(), c.Retries, c.RetryDrops, c.QueueDrops, c.PeerTableDrops)})
+		sections = append(sections, section{"channel", fmt.Sprintf("%d: %v frames at once (%s), busy %s, sending %s; %s collided, %d retries; dropped %d after retries, %d by queues, %d by peer tables",
+			c.Channel, c.Airtime, strings.Join(shares, ", "), c.MeanBusyFraction.FormatPercent(), c.MeanSendingFraction.FormatPercent(), c.CollisionFraction.FormatPercent(), c.Retries, c.RetryDrops, c.QueueDrops, c.PeerTableDrops)})
 	}
 	return sections
 }

@@ -61,6 +61,21 @@ func (d distribution) getPercentileMS(share float64) Figure {
 	return toMS(percentile.Get(d, share))
 }
 
+// Quantiles describes a distribution of latencies, in milliseconds.
+type Quantiles struct {
+	P50 Figure `json:"p50"`
+	P90 Figure `json:"p90"`
+	P99 Figure `json:"p99"`
+	Max Figure `json:"max"`
+}
+
+func (d distribution) getQuantilesMS() Quantiles {
+	return Quantiles{d.getPercentileMS(0.5), d.getPercentileMS(0.9), d.getPercentileMS(0.99), d.getPercentileMS(1)}
+}
+
+// String formats the quantiles in ascending order.
+func (q Quantiles) String() string { return fmt.Sprintf("%v/%v/%v/%v", q.P50, q.P90, q.P99, q.Max) }
+
 func toMS(latency history.Micros) Figure {
 	if latency == history.Never {
 		return Figure(math.Inf(1))

@@ -1,7 +1,6 @@
 package report
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/vuhara/swarmnet/internal/base/audit"
@@ -55,14 +54,7 @@ type Jobs struct {
 	RefusedByReason  map[string]int    `json:"refused_by_reason"`
 	FailedByReason   map[string]int    `json:"failed_by_reason"`
 	LatencyBreakdown []Stage           `json:"latency_breakdown"`
-}
-
-// Stage is the mean time of one stage, over the succeeded jobs near the median (percentiles 45 to 55)
-// and over the slowest 1% of them. The stages sum to the latency.
-type Stage struct {
-	Name      string `json:"stage"`
-	MedianMS  Figure `json:"median_ms"`
-	SlowestMS Figure `json:"slowest_ms"`
+	Tail             Tail              `json:"tail"`
 }
 
 func isOnTime(record *history.Job) bool { return record.GetLatency() <= record.GetDeadline() }
@@ -123,7 +115,8 @@ func (b *builder) summarizeJobs() Jobs {
 	}
 	jobs.StableOnTimeFraction = summarizeJobSet(stable).OnTimeFraction
 	jobs.Affected, jobs.AffectedJobs, jobs.DuringStorms = len(affected), summarizeJobSet(affected), summarizeJobSet(duringStorms)
-	jobs.MeanUploadKB, jobs.LatencyBreakdown = uploadKB.get(), summarizeStages(b.jobs)
+	timed := listTimedJobs(b.jobs)
+	jobs.MeanUploadKB, jobs.LatencyBreakdown, jobs.Tail = uploadKB.get(), summarizeStages(timed), b.summarizeTail(timed)
 	return jobs
 }
 
@@ -179,40 +172,4 @@ func (j *Jobs) addExecutions(record *history.Job, executions []history.Execution
 			j.AffectedExecutedConcurrently++
 		}
 	}
-}
-
-var stageNames = [...]string{"submit", "place", "upload", "queue", "execute", "relay_and_return", "commit", "total"}
-
-// getStageTimes splits the latency of a succeeded job. relay_and_return is the remainder: the input's
-// way from the first drone to the holder, the result's way back, and any takeover or new attempt.
-func getStageTimes(record *history.Job) [len(stageNames)]history.Micros {
-	details, latency := record.GetOutcome().Details, record.GetLatency()
-	uploaded := max(details.Uploaded, details.Placed)
-	return [...]history.Micros{
-		latency - details.Committed, details.Placed, uploaded - details.Placed, details.Queued, details.Executed,
-		details.ResultReceived - uploaded - details.Queued - details.Executed, details.Committed - details.ResultReceived, latency,
-	}
-}
-
-func summarizeStages(records []*history.Job) []Stage {
-	records = slices.DeleteFunc(slices.Clone(records), func(record *history.Job) bool {
-		return record.GetLatency() == history.Never || record.GetOutcome().Details == nil || record.GetOutcome().Details.Committed == 0
-	})
-	if len(records) == 0 {
-		return []Stage{}
-	}
-	slices.SortFunc(records, func(a, b *history.Job) int { return cmp.Compare(a.GetLatency(), b.GetLatency()) })
-	getMeanMS := func(subset []*history.Job, stage int) Figure {
-		var sum history.Micros
-		for _, record := range subset {
-			sum += getStageTimes(record)[stage]
-		}
-		return toMS(sum / history.Micros(len(subset)))
-	}
-	var stages []Stage
-	count := len(records)
-	for stage, name := range stageNames {
-		stages = append(stages, Stage{name, getMeanMS(records[count*45/100:count*55/100+1], stage), getMeanMS(records[count*99/100:], stage)})
-	}
-	return stages
 }

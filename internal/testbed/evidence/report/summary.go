@@ -52,11 +52,7 @@ func (r *Report) getSections() (sections []section) {
 	for _, phase := range r.Phases {
 		add("phase", "%v", phase)
 	}
-	var stages []string
-	for _, stage := range jobs.LatencyBreakdown {
-		stages = append(stages, fmt.Sprintf("%s %.0f/%.0f", stage.Name, stage.MedianMS, stage.SlowestMS))
-	}
-	add("stages", "median/slowest 1%% in ms: %s", strings.Join(stages, ", "))
+	sections = append(sections, jobs.getStageSections()...)
 	add("custody", "%d takeovers, %d fenced results, %d executed twice, %d concurrently", jobs.Takeovers, jobs.FencedResults, jobs.ExecutedTwice, jobs.ExecutedConcurrently)
 	if jobs.Affected > 0 {
 		add("affected", "%s; %d succeeded, %d executed concurrently", jobs.AffectedJobs.formatFigures(), jobs.AffectedSucceeded, jobs.AffectedExecutedConcurrently)

@@ -14,7 +14,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/testbed/model/scenario"
 )
 
-// airState holds the air processes of the Wi-Fi model, one for each channel. The first host runs them all.
+// airState holds this host's air processes of the Wi-Fi model, one for each of its channels.
 type airState struct {
 	airProcesses []*airProcess
 	// airSocket tells them of the nodes that have died. It is nil without the Wi-Fi model.
@@ -43,8 +43,8 @@ func (l *launcher) startAir() (err error) {
 	}
 	l.closers = append(l.closers, l.airSocket.Close, l.stopAir)
 	for index, tuned := range l.Scenario.GetWiFiProfile() {
-		if l.Cluster.Index > 0 {
-			break
+		if l.Cluster.getAirHost(index) != l.Cluster.Index {
+			continue
 		}
 		air, spec := &airProcess{name: fmt.Sprint("air", tuned.Numbers[0]), hasExited: make(chan struct{})}, l.spec
 		output, err := l.startSubprocess(&air.subprocess, air.name)

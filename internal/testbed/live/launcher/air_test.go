@@ -3,6 +3,7 @@ package launcher
 import (
 	"io"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -52,6 +53,20 @@ func TestKilledDroneLeavesTheAir(t *testing.T) {
 
 func TestHostsShareOneAir(t *testing.T) {
 	t.Parallel()
+	checkSharedAir(t, 0)
+}
+
+func TestAirHostsDivideTheChannels(t *testing.T) {
+	t.Parallel()
+	hosts, _, err := readHosts(checkSharedAir(t, 2))
+	require.NoError(t, err)
+	for index, expected := range [][2]int{{2, 0}, {2, 0}, {0, 2}, {0, 2}} {
+		assert.Equal(t, expected, [2]int{len(hosts[index].Air), len(hosts[index].Drones)}, "channels and drones of host %d", index)
+	}
+}
+
+// checkSharedAir runs the nodes on two hosts, after airHostCount others.
+func checkSharedAir(t *testing.T, airHostCount int) (directories []string) {
 	reserving := &launcher{}
 	ports, err := reserving.reservePorts(portsPerBlock - 1)
 	require.NoError(t, err)
@@ -60,9 +75,8 @@ func TestHostsShareOneAir(t *testing.T) {
 			assert.NoError(t, release())
 		}
 	}()
-	cluster := Cluster{Hosts: []string{"127.0.0.1", "127.0.0.1"}, StartTime: time.Now().Add(time.Second), BasePort: ports[0], Secret: "test"}
+	cluster := Cluster{Hosts: slices.Repeat([]string{"127.0.0.1"}, airHostCount+2), AirHostCount: airHostCount, StartTime: time.Now().Add(time.Second), BasePort: ports[0], Secret: "test"}
 	var hosts errgroup.Group
-	var directories []string
 	for index := range cluster.Hosts {
 		config := newWiFiConfig(t, "events: [{at_s: 0, kind: isolate, drone: {group: fleet, index: 3}, for_s: 60}, {at_s: 0, kind: handhelds_offline, group: team, for_s: 1.5}]")
 		config.Cluster, config.DrainLimit = cluster, 15*time.Second
@@ -78,4 +92,5 @@ func TestHostsShareOneAir(t *testing.T) {
 	assert.Len(t, result.Air.Channels[3].Drones, 4)
 	access := result.Air.Channels[:3]
 	assert.Positive(t, access[0].RetryDrops+access[1].RetryDrops+access[2].RetryDrops, "no drone answers the offline handhelds")
+	return directories
 }

@@ -34,7 +34,10 @@ type Cluster struct {
 	// HandheldHostCount reserves the last hosts for the handheld processes. With zero, every host runs
 	// its share of both the drones and the handhelds.
 	HandheldHostCount int
-	StartTime         time.Time // by the clock of the first host
+	// AirHostCount reserves the first hosts for the channels of the Wi-Fi model. With zero, the first host runs all
+	// channels beside its share of the nodes.
+	AirHostCount int
+	StartTime    time.Time // by the clock of the first host
 	// BasePort is the first host's clock port, which the ports of the processes follow. Zero selects
 	// free ports on a single host, and DefaultBasePort on several.
 	BasePort uint16
@@ -57,6 +60,8 @@ func (c Cluster) validate() error {
 		return fmt.Errorf("--host-index %d is outside the %d entries of --hosts", c.Index, len(c.Hosts))
 	case c.HandheldHostCount < 0 || c.HandheldHostCount >= hostCount:
 		return fmt.Errorf("--handheld-hosts %d must leave at least one of the %d hosts for drones", c.HandheldHostCount, hostCount)
+	case c.AirHostCount < 0 || c.AirHostCount+c.HandheldHostCount >= hostCount:
+		return fmt.Errorf("--air-hosts %d must leave at least one of the %d hosts for drones", c.AirHostCount, hostCount)
 	case c.isMultiHost() && (c.StartTime.IsZero() || c.Secret == ""):
 		return errors.New("a run on several hosts needs the same --start-time and --secret on each")
 	}
@@ -66,15 +71,19 @@ func (c Cluster) validate() error {
 // assignHosts returns the host index of each process. Each host gets a consecutive range of the
 // drones and of the handheld processes.
 func (c Cluster) assignHosts(droneCount, processCount int) (hostIndexes []int) {
-	droneHostCount, handheldHostCount := len(c.Hosts)-c.HandheldHostCount, cmp.Or(c.HandheldHostCount, len(c.Hosts))
+	nodeHostCount := len(c.Hosts) - c.AirHostCount
+	droneHostCount, handheldHostCount := nodeHostCount-c.HandheldHostCount, cmp.Or(c.HandheldHostCount, nodeHostCount)
 	for index := range droneCount {
-		hostIndexes = append(hostIndexes, index*droneHostCount/droneCount)
+		hostIndexes = append(hostIndexes, c.AirHostCount+index*droneHostCount/droneCount)
 	}
 	for index := range processCount - droneCount {
 		hostIndexes = append(hostIndexes, len(c.Hosts)-handheldHostCount+index*handheldHostCount/(processCount-droneCount))
 	}
 	return hostIndexes
 }
+
+// getAirHost returns the index of the host that runs a channel of the Wi-Fi model.
+func (c Cluster) getAirHost(channelIndex int) int { return channelIndex % max(1, c.AirHostCount) }
 
 func (c Cluster) resolveHosts(ctx context.Context) (addresses []netip.Addr, err error) {
 	for _, host := range c.Hosts {

@@ -85,8 +85,8 @@ func (l *launcher) placeProcesses(ctx context.Context) (err error) {
 			}
 		}
 	}
-	for _, port := range ports[len(assignments):portCount] {
-		l.spec.AirAddresses = append(l.spec.AirAddresses, netip.AddrPortFrom(addresses[0], port))
+	for index, port := range ports[len(assignments):portCount] {
+		l.spec.AirAddresses = append(l.spec.AirAddresses, netip.AddrPortFrom(addresses[l.Cluster.getAirHost(index)], port))
 	}
 	l.spec.Assignments, l.record.Address = assignments, addresses[l.Cluster.Index].String()
 	if l.Cluster.isMultiHost() && l.Cluster.Index == 0 {
