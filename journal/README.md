@@ -391,6 +391,7 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [A delivered message read `stored` and then `rejected`](bugs/bug-new-recovered-status.md)
 - [Recovery answers held back a new mayday](bugs/bug-new-recovery-delays-mayday.md)
 - [One earlier refusal cancelled a mayday's late repeat](bugs/bug-new-refusal-cancels-late-repeat.md)
+- [A rolled-back handheld refused a finished job while it scanned the channels](bugs/bug-new-refusal-during-channel-scan.md)
 - [One refusing neighbor slowed the repair to an intact one](bugs/bug-new-refusing-neighbor-slows-repair.md)
 - [A file that was removed from a full disk was lost](bugs/bug-new-removed-file-on-full-disk.md)
 - [A renamed interface kept the radio's address](bugs/bug-new-renamed-interface-keeps-address.md)

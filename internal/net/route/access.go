@@ -203,6 +203,11 @@ func (r *Router) IsHandingOver() bool {
 	return r.access.roamer != nil && r.access.roamer.IsHandingOver()
 }
 
+// IsSearching reports whether a handheld has no link only because it is scanning the channels after its start, or handing over.
+func (r *Router) IsSearching() bool {
+	return r.access.roamer != nil && len(r.drones) == 0 && !r.access.roamer.IsSettled() || r.IsHandingOver()
+}
+
 // countDrones returns the number of consecutive IDs that were issued to drones.
 func countDrones(keyring *identity.Keyring) (count int) {
 	for id := mesh.DroneID(0); id.IsDrone() && (keyring.IsMember(id) || keyring.IsRevoked(id)); id++ {

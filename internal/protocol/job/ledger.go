@@ -49,6 +49,8 @@ type openJob struct {
 	isAdmissionHeld bool
 }
 
+func (job *openJob) isLate(now time.Duration) bool { return now-job.submittedAt > job.Deadline }
+
 // Observe adds a function that is called when a job's Pending, Accepted or final state is durable.
 func (l *ledger) Observe(observer func(Status)) { l.observers = append(l.observers, observer) }
 
@@ -228,7 +230,7 @@ func (l *ledger) refuseJob(job *openJob) {
 // commitOutcome decides the job now.
 func (l *ledger) commitOutcome(job *openJob, decided outcome) {
 	if l.admitJob(job) {
-		l.writeOutcome(job, decided, l.getNow()-job.submittedAt > job.Deadline)
+		l.writeOutcome(job, decided, job.isLate(l.getNow()))
 	}
 }
 

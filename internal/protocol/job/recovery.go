@@ -19,6 +19,9 @@ const (
 	// minRecoveryRounds let a tombstone overtake the answer of a drone that has missed its receipt. They leave
 	// 1.2 s of the 2 s of promise P4 to the start of the process and the outcome's sync.
 	minRecoveryRounds = 8
+	// searchRounds follow a handheld's search for a drone before any decision, because a tombstone in reach must arrive
+	// first. They include four floods, which cross a shared mesh more slowly.
+	searchRounds = 15
 	// requeueRounds with coverage precede the next placement of a pending allow_late job. No drone need know it,
 	// so every such job waits this long.
 	requeueRounds = 50
@@ -37,6 +40,7 @@ type recoveryProgress struct {
 	count              int
 	coveredCount       int         // of the rounds with coverage
 	uninterruptedCount int         // since the last round without coverage
+	searchEndCount     int         // searchRounds after the latest round of a search
 	queriedPeers       []mesh.Peer // the drones in range at the latest query
 }
 
@@ -97,6 +101,9 @@ func (r *Requester) advanceRecovery(now time.Duration) {
 	rounds.count++
 	rounds.dueAt = max(cmp.Or(rounds.dueAt, now)+recoveryInterval, now+recoveryInterval/2) // the lags of the rounds must not add up
 	r.scheduleUpdate(rounds.dueAt)
+	if r.flooder.IsSearching() {
+		rounds.searchEndCount = rounds.count + searchRounds
+	}
 	links := r.network.GetDroneLinks()
 	if len(links) == 0 {
 		rounds.uninterruptedCount, rounds.queriedPeers = 0, nil
@@ -122,6 +129,9 @@ func (r *Requester) tryEndRecovery(job *openJob, now time.Duration) bool {
 	switch {
 	case rounds.count < minRecoveryRounds:
 		return false
+	case rounds.count < rounds.searchEndCount:
+		r.postponeRefusal(job)
+		return false
 	case job.needsTombstone:
 		if !isSilent {
 			r.postponeRefusal(job)
@@ -129,7 +139,7 @@ func (r *Requester) tryEndRecovery(job *openJob, now time.Duration) bool {
 		}
 		r.endAsUnknown(job, "the handheld's disk is from a backup, and no drone in reach has sent the job's outcome")
 	case job.MayHaveBeenRefused() && (isHeld || isOnNoDrone):
-		r.writeOutcome(job, newOutcome(Refused, ReasonRestarted), false)
+		r.writeOutcome(job, newOutcome(Refused, ReasonRestarted), job.isLate(now))
 	case isHeld && hasAskedAll:
 		r.resumeJob(job, now)
 	case job.input != nil && (isSilent || job.State == Pending && hasAskedAll && rounds.coveredCount >= requeueRounds):
@@ -144,7 +154,7 @@ func (r *Requester) tryEndRecovery(job *openJob, now time.Duration) bool {
 }
 
 func (r *Requester) endAsUnknown(job *openJob, detail string) {
-	r.writeOutcome(job, outcome{state: Unknown, reason: ReasonOutcomeUnknown, detail: detail}, false)
+	r.writeOutcome(job, outcome{state: Unknown, reason: ReasonOutcomeUnknown, detail: detail}, job.isLate(r.getNow()))
 }
 
 // postponeRefusal releases the clients that wait for the refusal of job.

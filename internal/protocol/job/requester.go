@@ -27,6 +27,8 @@ type RequesterNetwork interface {
 	mesh.Network
 	// FloodDrones sends payload, best effort, to every reachable drone.
 	FloodDrones(protocol mesh.Protocol, class mesh.Class, payload []byte) bool
+	// IsSearching reports whether drones may be in range although the handheld has no link yet.
+	IsSearching() bool
 }
 
 // RequesterConfig holds a Requester's dependencies.

@@ -82,7 +82,8 @@ func TestRestoredJobWithoutATombstoneIsUnknownAndNeverRunsAgain(t *testing.T) {
 		s.ConnectAll()
 		s.Run(59 * time.Second)
 		require.True(t, s.getStatus(id).IsRecovering)
-		require.Equal(t, Unknown, s.waitForState(id, 2*time.Second, State.IsFinal).State)
+		status := s.waitForState(id, 2*time.Second, State.IsFinal)
+		require.Equal(t, []any{Unknown, true}, []any{status.State, status.Late})
 		require.Zero(t, s.countEvents(audit.Started))
 	}
 }
@@ -107,6 +108,20 @@ func TestRestoreAppliesOnlyToTheJobsOfItsBackup(t *testing.T) {
 	s.restartInIsolation()
 	status := s.waitForState(id, 2*time.Second, State.IsFinal)
 	require.Equal(t, []any{Refused, ReasonRestarted}, []any{status.State, status.Reason})
+}
+
+func TestRefusalAfterARestartIsLateOnlyAfterTheDeadline(t *testing.T) {
+	for _, downtime := range []time.Duration{0, newRequest().Deadline} {
+		s := newTestSwarm(t, 2)
+		s.Isolate(mesh.HandheldID(0))
+		id := s.submitJob(newRequest())
+		s.Run(200 * time.Millisecond)
+		s.handheld.Crash()
+		s.Run(downtime)
+		s.restartInIsolation()
+		status := s.waitForState(id, 2*time.Second, State.IsFinal)
+		require.Equal(t, []any{Refused, downtime > 0}, []any{status.State, status.Late})
+	}
 }
 
 func TestJobThatNeverLeftTheHandheldIsRefusedWithinTwoSecondsOnASlowDisk(t *testing.T) {

@@ -75,6 +75,8 @@ func (n floodingNetwork) FloodDrones(protocol mesh.Protocol, class mesh.Class, p
 	return true
 }
 
+func (floodingNetwork) IsSearching() bool { return false }
+
 func (s *testSwarm) startHandheld(node *harness.Node) {
 	transfers := transfer.NewManager(node.Environment, node.Network)
 	requester := NewRequester(RequesterConfig{Environment: node.Environment, Network: floodingNetwork{node.Network, s}, Transfers: transfers, Store: node.Store})

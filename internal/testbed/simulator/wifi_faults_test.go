@@ -11,6 +11,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/history"
+	"github.com/vuhara/swarmnet/internal/testbed/model/scenario"
 )
 
 func TestRandomFaultTrialsOnWiFi(t *testing.T) {
@@ -45,4 +46,31 @@ func TestJobAndMaydayOutliveTheOnlyDroneOfTheirHandheld(t *testing.T) {
 		f.requireOutcome(submitted, job.Succeeded, delay)
 		f.requireDeliveredOnce(text)
 	}
+}
+
+// The handheld needs seconds to find a drone after its start, and the drones with the tombstone are in reach all the time.
+func TestRolledBackJobThatWasNeverSentAdoptsItsOutcomeOnWiFi(t *testing.T) {
+	t.Parallel()
+	f := newAccessFixture(t, 1800, stationaryDrones, "{name: team, count: 1}", nil)
+	for range 4 { // each start scans the channels from a random one
+		f.Run(5 * time.Second)
+		f.isOffline[sender] = true
+		f.waitUntil(5*time.Second, "loss of the link", func() bool { return f.findDroneOf(sender) == 0 })
+		f.isOffline[sender] = false
+		submitted := f.SubmitJob(sender, 20_000, standardDeadline, false)
+		f.Run(20 * time.Millisecond)
+		require.Zero(t, f.findDroneOf(sender))
+		f.SnapshotDisk(sender)
+		f.waitUntil(5*time.Second, "outcome", func() bool { return submitted.GetOutcome() != nil })
+		f.requireOutcome(submitted, job.Succeeded)
+		f.Run(2 * time.Second)
+		f.Restart(scenario.DiskStale, sender)
+		ledger := f.getNode(sender).handheld.Jobs
+		require.Equal(t, 1, ledger.GetOpenCount())
+		f.waitUntil(15*time.Second, "outcome after the rollback", func() bool { return ledger.GetOpenCount() == 0 })
+		status, err := ledger.Find(submitted.ID)
+		require.NoError(t, err)
+		require.Equal(t, job.Succeeded, status.State)
+	}
+	f.finish()
 }
