@@ -24,8 +24,8 @@ type Stage struct {
 
 // stageKinds is in the order of a job's path. Work that overlaps an earlier stage is in no later one.
 var stageKinds = [...]struct{ name, activity string }{
-	{"submit", "computing"},
-	{"place", "waiting for a drone"},
+	{"submit", "waiting for the handheld"},
+	{"place", "preparing, and waiting for a drone"},
 	{"upload", "sending"},
 	{"queue", "waiting for a processor"},
 	{"execute", "computing"},
