@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/base/timer"
 )
 
 // link is the payload of an outgoing message for its recipient at index. It is an element of the doubly
@@ -143,6 +144,9 @@ func (s *sender) findPayload(recipient mesh.NodeID, id ID) payload {
 // has the message. That deletes no copy, so the message may still arrive, with FlagLate.
 func (s *sender) handleLostContentRequest(l *link) {
 	m, now := l.message, s.Clock.Now()
+	if containsID(m.abandoned, l.recipient) {
+		return
+	}
 	if l.lastRequestAt == 0 || now-l.lastRequestAt > arrivalTimeout {
 		l.firstRequestAt = now
 	}
@@ -155,7 +159,19 @@ func (s *sender) handleLostContentRequest(l *link) {
 	s.Counters["message_abandoned"]++
 	s.outbox.beginChange(m)
 	m.abandoned = slices.Sorted(slices.Values(append(m.abandoned, l.recipient)))
-	s.removeLink(l)
+	s.outbox.saveProgress(m)
+	s.removeAbandoned(l)
+}
+
+// removeAbandoned lets the successors of l pass it once the abandonment is synced, so that no restart takes back what the recipient has seen.
+func (s *sender) removeAbandoned(l *link) {
+	switch {
+	case l.destination == nil: // a receipt or a revocation has ended it
+	case containsID(l.message.getSyncedProgress().abandoned, l.recipient):
+		s.removeLink(l)
+	default:
+		s.timers.ScheduleAfter(&timer.Timer{Fire: func() { s.removeAbandoned(l) }}, progressInterval)
+	}
 }
 
 // listPredecessors returns the messages that directly precede m in a stream and are still Queued.

@@ -118,3 +118,21 @@ func TestWaitForALostMessageEndsAcrossARestart(t *testing.T) {
 		s.requireAbandoned(lostIDs[0])
 	}
 }
+
+func TestSuccessorPassesALostMessageOnlyAfterTheAbandonmentIsSynced(t *testing.T) {
+	s, lostIDs := newBlockedSwarm(t, 1)
+	s.Connect(mesh.DroneID(2), mesh.HandheldID(1))
+	s.Run(blockedTimeout / 2)
+	s.handhelds[0].Disk.IsFailing = true
+	s.waitUntil("the message is abandoned", func() bool { return s.handhelds[0].Environment.Counters["message_abandoned"] > 0 })
+	s.Run(10 * time.Second)
+	require.Equal(t, Stored, s.getStatus(lostIDs[0]).State)
+	require.Empty(t, s.readBodies(1))
+
+	s.handhelds[0].Disk.IsFailing = false
+	s.waitUntil("the successor arrives", func() bool { return len(s.readBodies(1)) > 0 })
+	s.restartHandheld(0, nil)
+	require.Contains(t, s.getStatus(lostIDs[0]).Detail, "may not have reached 1 of 1")
+	s.Run(time.Second)
+	s.requireAbandoned(lostIDs[0])
+}
