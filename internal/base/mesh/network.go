@@ -44,6 +44,9 @@ const (
 	ProtocolMissionLog
 	ProtocolAllHands
 	ProtocolCorrection // only marks custody items; their datagrams use ProtocolJob
+	// ProtocolDelivery is relayed without an end-to-end seal, which saves 27 bytes on each hop and a key agreement at both ends. Relays can
+	// read it, any drone can forge its origin, and the origin's Incarnation may be 0. It suits only what every drone may send anyway.
+	ProtocolDelivery
 	ProtocolCount
 )
 
@@ -132,7 +135,7 @@ const (
 // Network delivers datagrams between any two nodes of a mission.
 //
 // Each hop retransmits and reroutes, so loss is rare, but a datagram may still be lost, duplicated,
-// reordered or delayed without bound. Datagrams are confidential and authenticated end to end.
+// reordered or delayed without bound. Except for ProtocolDelivery, datagrams are confidential and authenticated end to end.
 // Handlers are never called from within Send.
 type Network interface {
 	// Handle registers the handler of protocol.

@@ -82,6 +82,22 @@ func TestRelayCannotReadOrAlterABody(t *testing.T) {
 	}
 }
 
+func TestOnlyADronePassesOnAnotherNodesUnsealedDatagram(t *testing.T) {
+	drone, handheld := mesh.DroneID(0), mesh.HandheldID(0)
+	for ids, expectedCount := range map[[2]mesh.NodeID]int{{handheld, drone}: 1, {handheld, handheld}: 1, {drone, handheld}: 0} {
+		originID, fromID := ids[0], ids[1]
+		origin, receiver, count := newOfflineRouter(t, originID), newOfflineRouter(t, mesh.DroneID(1)), 0
+		receiver.Handle(mesh.ProtocolDelivery, func(sender mesh.Peer, payload []byte) {
+			require.Equal(t, []any{originID, "receipt"}, []any{sender.ID, string(payload)})
+			count++
+		})
+		e, err := origin.sealer.sealEnvelope(mesh.DroneID(1), mesh.ProtocolDelivery, []byte("receipt"))
+		require.NoError(t, err)
+		(*linkHandler)(receiver.Router).HandleDatagram(receiver.addLink(t, fromID), mesh.ClassMessage, append(e.appendHeader(nil, 0), e.body...))
+		require.Equal(t, expectedCount, count, "origin %v, from %v", originID, fromID)
+	}
+}
+
 // FuzzDecoders passes data from a drone or a handheld as a beacon and as a datagram, and then requires
 // the receiver to produce a beacon that its neighbors accept.
 func FuzzDecoders(f *testing.F) {

@@ -38,7 +38,7 @@ type progress struct {
 }
 
 // envelope is a relayed datagram. Each drone rewrites all of it but the body, under the link's
-// authentication. The body is sealed between the origin and the destination.
+// authentication. The body is sealed between the origin and the destination, unless it is of mesh.ProtocolDelivery.
 type envelope struct {
 	progress
 	// The newest locations of the two ends that any drone on the path knew.
@@ -63,7 +63,11 @@ func (e *envelope) appendHeader(buffer wire.Buffer, now time.Duration) wire.Buff
 		buffer = buffer.Node(id)
 	}
 	buffer = buffer.Size(e.remaining).Size(e.detourCount*(replicaCount+1) + e.visitCount)
-	return appendLocation(appendLocation(buffer, e.originLocation, now), e.destinationLocation, now)
+	origin, destination := e.originLocation, e.destinationLocation
+	if !e.isSealed() { // forwarding needs no position
+		origin.hasPosition, destination.hasPosition = false, false
+	}
+	return appendLocation(appendLocation(buffer, origin, now), destination, now)
 }
 
 // readEnvelope decodes the data after kindRelayed. The trace is appended to trace.
@@ -83,12 +87,22 @@ func readEnvelope(data []byte, trace []mesh.NodeID, now time.Duration) (envelope
 	return e, reader.Err()
 }
 
+func (a *address) isSealed() bool { return a.protocol != mesh.ProtocolDelivery }
+
 func (a *address) appendTo(buffer wire.Buffer) wire.Buffer {
-	return buffer.Peer(a.origin).Node(a.destination).Byte(byte(a.protocol)).Uint(a.sequence)
+	buffer = buffer.Node(a.origin.ID).Node(a.destination).Byte(byte(a.protocol))
+	if !a.isSealed() {
+		return buffer
+	}
+	return buffer.Fixed64(uint64(a.origin.Incarnation)).Uint(a.sequence)
 }
 
 func readAddress(reader *wire.Reader) address {
-	return address{reader.Peer(), reader.Node(), mesh.Protocol(reader.Byte()), reader.Uint()}
+	a := address{origin: mesh.Peer{ID: reader.Node()}, destination: reader.Node(), protocol: mesh.Protocol(reader.Byte())}
+	if a.isSealed() {
+		a.origin.Incarnation, a.sequence = mesh.Incarnation(reader.Fixed64()), reader.Uint()
+	}
+	return a
 }
 
 // sealer encrypts and decrypts the bodies of one node's envelopes.
@@ -110,12 +124,18 @@ func (s *sealer) getNonce(a *address) []byte {
 
 // sealEnvelope returns an envelope whose body is valid until the next call.
 func (s *sealer) sealEnvelope(destination mesh.NodeID, protocol mesh.Protocol, payload []byte) (envelope, error) {
+	e := envelope{address: address{origin: s.self, destination: destination, protocol: protocol}}
+	if !e.isSealed() {
+		s.body = append(e.appendTo(s.body[:0]), payload...)
+		e.body = s.body
+		return e, nil
+	}
 	aead, err := s.keyring.GetSealer(destination, identity.PurposeRoute)
 	if err != nil {
 		return envelope{}, err
 	}
 	s.sequence++
-	e := envelope{address: address{s.self, destination, protocol, s.sequence}}
+	e.sequence = s.sequence
 	s.address = e.appendTo(s.address[:0])
 	s.body = aead.Seal(append(s.body[:0], s.address...), s.getNonce(&e.address), payload, s.address)
 	e.body = s.body
@@ -124,12 +144,15 @@ func (s *sealer) sealEnvelope(destination mesh.NodeID, protocol mesh.Protocol, p
 
 // openEnvelope decrypts the body in place and returns the payload.
 func (s *sealer) openEnvelope(e *envelope) ([]byte, error) {
+	reader := wire.NewReader(e.body)
+	readAddress(reader)
+	ciphertext := reader.Rest()
+	if !e.isSealed() && s.keyring.IsMember(e.origin.ID) {
+		return ciphertext, nil
+	}
 	opener, err := s.keyring.GetOpener(e.origin.ID, identity.PurposeRoute)
 	if err != nil {
 		return nil, err
 	}
-	reader := wire.NewReader(e.body)
-	readAddress(reader)
-	ciphertext := reader.Rest()
 	return opener.Open(ciphertext[:0], s.getNonce(&e.address), ciphertext, e.body[:len(e.body)-len(ciphertext)])
 }

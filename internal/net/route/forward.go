@@ -201,7 +201,7 @@ func (f *forwarder) sendEnvelope(next *neighbor, e *envelope, class mesh.Class, 
 // on a weak link of a long path, which make up the slowest percent. See journal/job-tail.md and distance-vector.md.
 func isRedundant(next *neighbor, protocol mesh.Protocol, class mesh.Class, payload []byte, pathDistance int) bool {
 	const maxBytes, minBytesPerSecond, maxStrongCost = 4 * mesh.PacketPayloadBytes, 1e6, 1.35
-	if class == mesh.ClassUrgent && protocol == mesh.ProtocolMessage {
+	if class == mesh.ClassUrgent && (protocol == mesh.ProtocolMessage || protocol == mesh.ProtocolDelivery) {
 		return true
 	}
 	isJobSignal := class == mesh.ClassUrgent && (protocol == mesh.ProtocolJob || protocol == mesh.ProtocolCustody) && next.link.GetBytesPerSecond() >= minBytesPerSecond
@@ -221,11 +221,15 @@ func (f *forwarder) enqueueDatagram(next *neighbor, class mesh.Class, header, pa
 	return isQueued
 }
 
-func (f *forwarder) handleEnvelope(class mesh.Class, data []byte) {
+func (f *forwarder) handleEnvelope(from mesh.NodeID, class mesh.Class, data []byte) {
 	now, self := f.environment.Clock.Now(), f.environment.Self.ID
 	e, err := readEnvelope(data, f.trace[:0], now)
 	if err != nil || e.destination == 0 || e.destination != self && f.directory == nil {
 		f.countEvent("route_malformed")
+		return
+	}
+	if !e.isSealed() && !from.IsDrone() && from != e.origin.ID { // only a drone speaks for another node
+		f.countEvent("route_dropped_unauthenticated")
 		return
 	}
 	if f.directory != nil {

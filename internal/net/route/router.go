@@ -201,7 +201,7 @@ func (h *linkHandler) HandleDatagram(from *link.Neighbor, class mesh.Class, data
 	case len(data) == 0:
 		h.environment.Counters["route_malformed"]++
 	case data[0] == kindRelayed:
-		h.handleEnvelope(class, data[1:])
+		h.handleEnvelope(from.Peer.ID, class, data[1:])
 	case data[0] == kindFlood:
 		h.handleFlood(from, class, data)
 	case data[0] == kindProbe:

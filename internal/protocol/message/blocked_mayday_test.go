@@ -97,7 +97,7 @@ func TestEnvelopeWithAnAlteredMaydayFlagIsMalformed(t *testing.T) {
 		sender := s.handhelds[0].sender
 		altered := *sender.getEnvelope(sender.findOpen(s.waitForState(s.sendText(0, "text", recipientIndices...), Stored).ID))
 		altered.isMayday = true
-		require.Error(t, s.handhelds[1].receiver.handleEnvelope(replyTarget{id: mesh.DroneID(0)}, altered.appendTo(nil)))
+		require.Error(t, s.handhelds[1].receiver.takeEnvelope(replyTarget{id: mesh.DroneID(0)}, &altered, offer{}, false))
 	}
 }
 

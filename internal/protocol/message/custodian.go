@@ -69,6 +69,7 @@ func NewCustodian(config CustodianConfig) *Custodian {
 	c.dispatcher.onProbe, c.queryTimer.Fire = c.loader.handleSilence, c.queryBlocked
 	config.Custody.Register(mesh.ProtocolMessage, c)
 	config.Network.Handle(mesh.ProtocolMessage, c.handleDatagram)
+	config.Network.Handle(mesh.ProtocolDelivery, p.acceptOnly(kindReceipt, c.handleDatagram))
 	config.Network.ObserveReachable(c.dispatcher.handleReachable)
 	return c
 }
@@ -95,6 +96,8 @@ func (c *Custodian) handleDatagram(peer mesh.Peer, payload []byte) {
 	switch kind := reader.Byte(); {
 	case kind == kindSubmit:
 		c.handleSubmit(origin, reader)
+	case kind == kindReceipt:
+		c.handleReply(origin, readReceipts(reader, origin))
 	case kind == kindReply:
 		c.handleReply(origin, readSummaries(reader))
 	case kind == kindProgress:

@@ -16,7 +16,7 @@ const (
 	kindSubmit         byte = iota + 1 // sender to drone: the lag of its event loop, the age of the message, whether it is ordinary and on a shared channel, the predecessors that are not yet stored, and an envelope
 	kindRefusal                        // drone to sender: ID, cause
 	kindProgress                       // among sender and custodians: ID, partner (0 unless confirmed), bitmap of delivered recipients, throttle interval, feedback timeout
-	kindDeliver                        // holder to recipient: an envelope and an offer
+	kindDeliver                        // holder to recipient: an offer and an envelope
 	kindAnnouncement                   // holder to recipient or ferry: summaries
 	kindReply                          // recipient or drone to a holder: summaries with a verdict
 	kindMarkQuery                      // holder to drones: summaries, of which they answer only those that are delivered or held
@@ -31,6 +31,7 @@ const (
 	kindProgressQuery                  // drone to its former partner: the ID of a message whose sender awaits a kindProgress
 	kindThirdCopy                      // custodian to sender, which returns it: the ID of a message that is on three drones
 	kindWait                           // drone to sender: the ID of a submission that waits for the flow window, and the expected wait
+	kindReceipt                        // recipient to holder: a kindReply that has only receipts
 )
 
 // verdict is what a reply says of a message.
@@ -132,10 +133,13 @@ func readSummaries(reader *wire.Reader) (summaries []summary) {
 func (p *port) sendSummaries(destination mesh.NodeID, kind byte, summaries []summary) {
 	for part := range slices.Chunk(summaries, maxSummaryCount) {
 		isUrgent := slices.ContainsFunc(part, func(s summary) bool { return s.isUrgent })
-		if datagram := appendSummaries(p.beginDatagram(kind), part); slices.ContainsFunc(part, func(s summary) bool { return s.verdict != verdictDelivered }) {
-			p.sendDatagram(destination, isUrgent, datagram)
-		} else {
-			p.sendConfirmation(destination, isUrgent, datagram)
+		switch {
+		case slices.ContainsFunc(part, func(s summary) bool { return s.verdict != verdictDelivered }):
+			p.sendDatagram(destination, isUrgent, appendSummaries(p.beginDatagram(kind), part))
+		case p.Self.ID.IsHandheld():
+			p.sendConfirmation(destination, isUrgent, appendReceipts(p.beginDatagram(kindReceipt), part))
+		default:
+			p.sendConfirmation(destination, isUrgent, appendSummaries(p.beginDatagram(kind), part))
 		}
 	}
 }

@@ -64,6 +64,7 @@ func NewEndpoint(config EndpointConfig) (*Endpoint, error) {
 	})
 	e.receiver.origin, e.receiver.hasLostEntries = origin, origin.isRestored
 	config.Network.Handle(mesh.ProtocolMessage, e.handleDatagram)
+	config.Network.Handle(mesh.ProtocolDelivery, p.acceptOnly(kindDeliver, e.handleDatagram))
 	return e, nil
 }
 
@@ -239,7 +240,7 @@ func (e *Endpoint) handleDatagram(origin mesh.Peer, payload []byte) {
 	reader := wire.NewReader(payload)
 	switch kind := reader.Byte(); kind {
 	case kindDeliver:
-		if e.receiver.handleEnvelope(replyTarget{id: origin.ID}, reader.Rest()) != nil {
+		if e.receiver.handleDelivery(replyTarget{id: origin.ID}, reader) != nil {
 			reader.Fail()
 		}
 	case kindThirdCopy:
@@ -257,6 +258,8 @@ func (e *Endpoint) handleDatagram(origin mesh.Peer, payload []byte) {
 		if reader.Err() == nil {
 			e.sender.handleRefusal(origin.ID, id, cause)
 		}
+	case kindReceipt:
+		e.sender.dispatcher.handleReply(origin.ID, readReceipts(reader, origin.ID))
 	case kindReply:
 		replies := e.sender.dispatcher.handleReply(origin.ID, readSummaries(reader))
 		e.receiver.handleMarks(origin.ID, replies)

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/protocol/allhands"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
 )
@@ -200,10 +201,11 @@ func TestTamperedEnvelopeIsNotDelivered(t *testing.T) {
 			return true
 		}
 		s.waitForState(s.sendText(0, "original", recipients...), Stored)
-		const urgentFlagIndex = 14 // a transport hint; the authentic flag is in the content
-		e, err := decodeEnvelope(original.Payload[1:])
-		require.NoError(t, err)
-		for index := 1; index <= len(e.appendTo(nil)); index++ { // the offer that follows is the holder's
+		reader := wire.NewReader(original.Payload[1:])
+		readOffer(reader) // it is the holder's
+		startIndex := len(original.Payload) - reader.GetRemainingBytes()
+		urgentFlagIndex := startIndex + 14*(len(recipients)-1) // a transport hint; the authentic flag is in the content
+		for index := startIndex; index < len(original.Payload); index++ {
 			tampered := original
 			tampered.Payload = bytes.Clone(original.Payload)
 			tampered.Payload[index] ^= 2
@@ -250,7 +252,9 @@ func FuzzDatagram(f *testing.F) {
 		s.Run(12 * time.Millisecond)
 		for _, origin := range []*harness.Node{s.drones[1].Node, s.handhelds[0].Node} {
 			for _, destination := range []mesh.NodeID{mesh.DroneID(0), mesh.HandheldID(0), mesh.HandheldID(1)} {
-				s.Deliver(harness.Datagram{Origin: origin.Environment.Self, Destination: destination, Protocol: mesh.ProtocolMessage, Payload: payload}, 0)
+				for _, protocol := range []mesh.Protocol{mesh.ProtocolMessage, mesh.ProtocolDelivery} {
+					s.Deliver(harness.Datagram{Origin: origin.Environment.Self, Destination: destination, Protocol: protocol, Payload: payload}, 0)
+				}
 			}
 		}
 		s.waitForState(s.sendText(2, "unaffected", 1), Delivered)

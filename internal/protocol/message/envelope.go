@@ -23,6 +23,7 @@ const (
 	envelopeIsUnicast
 	envelopeIsMayday
 	envelopeHasSpans
+	envelopeHasShortSeal
 )
 
 // envelope is a message as drones see it: addressing and order in the clear, and the content sealed.
@@ -39,6 +40,8 @@ type envelope struct {
 	slots       []slot // ascending by recipient
 	// starts is nil in the envelopes of formats 1 to 4.
 	starts *spanStarts
+	// hasShortSeal selects the nonce of sealSlot and the run of appendShortRun. It is false with an audience and in older envelopes.
+	hasShortSeal bool
 	// shared is the sealed content of a message with several recipients, stored once.
 	shared []byte
 }
@@ -95,26 +98,24 @@ func (e *envelope) newTask(recipient mesh.NodeID) task {
 	return task{id: e.id, recipient: recipient, sizeBytes: len(e.getSlot(recipient).sealed) + len(e.shared), isUrgent: e.urgent, isMayday: e.isMayday}
 }
 
-// appendForRecipient appends the envelope with only what recipient needs.
-func (e *envelope) appendForRecipient(buffer wire.Buffer, recipient mesh.NodeID) wire.Buffer {
-	reduced := *e
-	if !e.hasAudience() {
-		reduced.slots = []slot{e.getSlot(recipient)}
-		if e.starts != nil {
-			reduced.starts = &spanStarts{common: e.starts.getStart(recipient)}
-		}
-	}
-	return reduced.appendTo(buffer)
-}
-
 func (e *envelope) appendTo(buffer wire.Buffer) wire.Buffer {
 	return e.appendHeader(buffer).Bytes(e.shared)
 }
 
+func (e *envelope) encodeFlags() byte {
+	return encodeFlag(e.urgent, envelopeIsUrgent) | encodeFlag(e.isUnicast, envelopeIsUnicast) | encodeFlag(e.isMayday, envelopeIsMayday) |
+		encodeFlag(e.starts != nil, envelopeHasSpans) | encodeFlag(e.hasShortSeal, envelopeHasShortSeal)
+}
+
+func newEnvelope(id ID, flags byte) *envelope {
+	return &envelope{
+		id: id, urgent: flags&envelopeIsUrgent != 0, isUnicast: flags&envelopeIsUnicast != 0, isMayday: flags&envelopeIsMayday != 0,
+		hasShortSeal: flags&envelopeHasShortSeal != 0,
+	}
+}
+
 func (e *envelope) appendHeader(buffer wire.Buffer) wire.Buffer {
-	flags := encodeFlag(e.urgent, envelopeIsUrgent) | encodeFlag(e.isUnicast, envelopeIsUnicast) | encodeFlag(e.isMayday, envelopeIsMayday) |
-		encodeFlag(e.starts != nil, envelopeHasSpans)
-	buffer = appendID(buffer.Byte(formatVersion), e.id).Byte(flags)
+	buffer = appendID(buffer.Byte(formatVersion), e.id).Byte(e.encodeFlags())
 	if e.starts != nil {
 		buffer = e.starts.appendTo(buffer, e.id.Sequence)
 	}
@@ -140,7 +141,7 @@ func decodeEnvelope(data []byte) (*envelope, error) {
 // readEnvelope reads the fields after the version byte.
 func readEnvelope(reader *wire.Reader) *envelope {
 	id, flags := readID(reader), reader.Byte()
-	e := &envelope{id: id, urgent: flags&envelopeIsUrgent != 0, isUnicast: flags&envelopeIsUnicast != 0, isMayday: flags&envelopeIsMayday != 0}
+	e := newEnvelope(id, flags)
 	if flags&envelopeHasSpans != 0 {
 		e.starts = new(readSpanStarts(reader, id.Sequence))
 	}

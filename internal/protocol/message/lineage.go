@@ -32,6 +32,23 @@ func readSenderRun(reader *wire.Reader) senderRun {
 	return senderRun{reader.Run(), lineage(reader.Uint())}
 }
 
+// appendShortRun omits the run's nonce if it is the incarnation of id, as it is for the handheld's owner. It must be the last field.
+func appendShortRun(buffer wire.Buffer, run senderRun, id ID) wire.Buffer {
+	buffer = buffer.Uint(run.Counter).Uint(uint64(run.lineage))
+	if run.Nonce == uint64(id.Sender.Incarnation) {
+		return buffer
+	}
+	return buffer.Fixed64(run.Nonce)
+}
+
+func readShortRun(reader *wire.Reader, id ID) senderRun {
+	run := senderRun{mesh.Run{Counter: reader.Uint(), Nonce: uint64(id.Sender.Incarnation)}, lineage(reader.Uint())}
+	if reader.More() {
+		run.Nonce = reader.Fixed64()
+	}
+	return run
+}
+
 // diskOrigin describes the start at which a disk got its lineage.
 type diskOrigin struct {
 	lineage lineage

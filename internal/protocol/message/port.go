@@ -107,7 +107,7 @@ func (p *port) sendConfirmation(destination mesh.NodeID, isUrgent bool, datagram
 
 func (p *port) sendInClass(destination mesh.NodeID, class mesh.Class, datagram wire.Buffer) bool {
 	p.buffer = datagram
-	isSent := p.network.Send(destination, mesh.ProtocolMessage, class, datagram)
+	isSent := p.network.Send(destination, p.selectProtocol(destination, datagram[0]), class, datagram)
 	if !isSent {
 		p.Counters["message_sends_refused"]++
 	}

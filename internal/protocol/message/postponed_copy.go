@@ -10,7 +10,7 @@ import (
 // On a contended mesh, most receipts arrive before a second copy would be confirmed. The drone therefore first delivers an ordinary
 // message from memory, and takes it into custody only if no receipt has come after maxCopyDelay. Until then it confirms
 // nothing but deliveries, so the message stays Queued and its sender remains responsible. See journal/postponed-copies.md.
-const maxCopyDelay = time.Second
+const maxCopyDelay = 3 * time.Second
 
 // postponedCopy is the submission of a heldMessage that has no copy yet.
 type postponedCopy struct {

@@ -36,12 +36,8 @@ func newReceiver(p *port, box *inbox) *receiver {
 	return r
 }
 
-func (r *receiver) handleEnvelope(origin replyTarget, data []byte) error {
-	reader := openRecord(data)
-	e, offered := readEnvelope(reader), offer{isAgeExact: !origin.id.IsDrone()}
-	if reader.More() {
-		offered = readOffer(reader)
-	}
+func (r *receiver) handleDelivery(origin replyTarget, reader *wire.Reader) error {
+	offered, e := readOffer(reader), readDelivery(reader, r.Self.ID)
 	if reader.Err() != nil {
 		return wire.ErrMalformed
 	}
@@ -68,7 +64,9 @@ func (r *receiver) takeEnvelope(origin replyTarget, e *envelope, offered offer, 
 	plaintext, err := r.unsealEnvelope(e, own)
 	reader, delivery := wire.NewReader(plaintext), Delivery{ID: e.id}
 	delivery.Content, delivery.SentAt = readContent(reader)
-	if e.starts != nil {
+	if e.hasShortSeal {
+		delivery.senderRun = readShortRun(reader, e.id)
+	} else if e.starts != nil {
 		delivery.senderRun = readSenderRun(reader)
 	}
 	if err != nil || reader.Err() != nil {

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"io"
+	"slices"
 
 	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/identity"
@@ -13,6 +14,7 @@ import (
 const (
 	nonceBytes      = 12
 	contentKeyBytes = 32
+	saltBytes       = 4
 )
 
 // sealEnvelope fills in the sealed fields of e with the content of m, encrypted and authenticated for its recipients.
@@ -26,9 +28,10 @@ func (p *port) sealEnvelope(e *envelope, m *outgoing) {
 	if run.Nonce == p.Run.Nonce {
 		run.Run = p.Run // whose counter may have been raised since
 	}
-	e.starts = &m.starts
-	plaintext := run.appendTo(appendContent(make([]byte, 0, len(m.Body)+48), m.Content, m.sentAt))
+	e.starts, e.hasShortSeal = &m.starts, !e.hasAudience()
+	plaintext := appendContent(make([]byte, 0, len(m.Body)+48), m.Content, m.sentAt)
 	if e.hasAudience() {
+		plaintext = run.appendTo(plaintext)
 		for latest := range p.keyring.IterateGroupCiphers(e.id.Sender.ID) {
 			ciphertext := p.encryptPayload(latest, plaintext, nil)
 			e.shared = append(ciphertext, p.keyring.Sign(buildSignedData(e, ciphertext))...)
@@ -36,6 +39,7 @@ func (p *port) sealEnvelope(e *envelope, m *outgoing) {
 		}
 		return
 	}
+	plaintext = appendShortRun(plaintext, run, e.id)
 	if len(e.slots) > 1 {
 		key := p.drawBytes(contentKeyBytes)
 		e.shared = p.encryptPayload(identity.NewCipher([contentKeyBytes]byte(key)), plaintext, nil)
@@ -44,7 +48,7 @@ func (p *port) sealEnvelope(e *envelope, m *outgoing) {
 	for index, own := range e.slots {
 		// The slot of a recipient that was revoked after Send stays empty.
 		if aead, err := p.keyring.GetSealer(own.recipient, identity.PurposeMessage); err == nil {
-			e.slots[index].sealed = p.encryptPayload(aead, plaintext, buildAssociatedData(e, own))
+			e.slots[index].sealed = p.sealSlot(aead, plaintext, buildAssociatedData(e, own))
 		}
 	}
 }
@@ -67,7 +71,11 @@ func (p *port) unsealEnvelope(e *envelope, own slot) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	plaintext, err := decryptPayload(aead, own.sealed, buildAssociatedData(e, own))
+	openSealed := decryptPayload
+	if e.hasShortSeal {
+		openSealed = openSlot
+	}
+	plaintext, err := openSealed(aead, own.sealed, buildAssociatedData(e, own))
 	if err != nil || len(e.shared) == 0 {
 		return plaintext, err
 	}
@@ -115,4 +123,23 @@ func decryptPayload(aead cipher.AEAD, sealed, associatedData []byte) ([]byte, er
 		return nil, wire.ErrMalformed
 	}
 	return aead.Open(nil, sealed[:nonceBytes], sealed[nonceBytes:], associatedData)
+}
+
+// sealSlot returns a random salt followed by the ciphertext. The nonce is a digest of that salt and of associatedData, which
+// names the message. Only two seals of one message can thus share a nonce, and those nearly always have one plaintext.
+func (p *port) sealSlot(aead cipher.AEAD, plaintext, associatedData []byte) []byte {
+	salt := p.drawBytes(saltBytes)
+	return aead.Seal(salt, deriveNonce(salt, associatedData), plaintext, associatedData)
+}
+
+func openSlot(aead cipher.AEAD, sealed, associatedData []byte) ([]byte, error) {
+	if len(sealed) < saltBytes {
+		return nil, wire.ErrMalformed
+	}
+	return aead.Open(nil, deriveNonce(sealed[:saltBytes], associatedData), sealed[saltBytes:], associatedData)
+}
+
+func deriveNonce(salt, associatedData []byte) []byte {
+	digest := sha256.Sum256(slices.Concat(salt, associatedData))
+	return digest[:nonceBytes]
 }

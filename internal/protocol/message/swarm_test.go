@@ -12,6 +12,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/audit"
 	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/identity"
 	"github.com/vuhara/swarmnet/internal/net/transfer"
 	"github.com/vuhara/swarmnet/internal/protocol/allhands"
@@ -291,10 +292,13 @@ func (s *swarm) hasSynced(drone mesh.NodeID, id ID) bool {
 	return slices.Contains(s.drones[drone.Index()].Events, audit.Event{Kind: audit.Synced, Item: id.String()})
 }
 
-// getKind returns the kind of a message datagram, or 0 for another protocol.
+// getKind returns the kind of a message datagram, or 0 for another protocol. A kindReceipt counts as a kindReply.
 func getKind(datagram harness.Datagram) byte {
-	if datagram.Protocol != mesh.ProtocolMessage {
+	if datagram.Protocol != mesh.ProtocolMessage && datagram.Protocol != mesh.ProtocolDelivery {
 		return 0
+	}
+	if datagram.Payload[0] == kindReceipt {
+		return kindReply
 	}
 	return datagram.Payload[0]
 }
@@ -304,8 +308,9 @@ func getEnvelopeID(datagram harness.Datagram) ID {
 	if kind := getKind(datagram); kind != kindDeliver {
 		return ID{}
 	}
-	e, _ := decodeEnvelope(datagram.Payload[1:])
-	return e.id
+	reader := wire.NewReader(datagram.Payload[1:])
+	readOffer(reader)
+	return readDelivery(reader, datagram.Destination).id
 }
 
 // listSent returns the present status of each message of a handheld, newest first.

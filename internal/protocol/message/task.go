@@ -156,7 +156,7 @@ func (t *task) transmitMessage(isUrgent bool) {
 	target, e := t.destination, t.payload.getEnvelope()
 	if e != nil {
 		target.Counters["message_transmissions"]++
-		target.sendDatagram(target.id, isUrgent, target.addFeedbackTimeout(t.payload.getOffer()).appendTo(e.appendForRecipient(target.beginDatagram(kindDeliver), target.id)))
+		target.sendDatagram(target.id, isUrgent, e.appendDelivery(target.addFeedbackTimeout(t.payload.getOffer()).appendTo(target.beginDatagram(kindDeliver)), target.id))
 	}
 	t.recordAttempt()
 }

@@ -87,7 +87,7 @@ func (c DatagramCounts) addCount(key datagramKey, added datagramCount) {
 var protocolNames = [mesh.ProtocolCount]string{
 	mesh.ProtocolCustody: "custody", mesh.ProtocolTransfer: "transfer", mesh.ProtocolJob: "job", mesh.ProtocolMessage: "message",
 	mesh.ProtocolPresence: "presence", mesh.ProtocolTelemetry: "telemetry", mesh.ProtocolBulletin: "bulletin", mesh.ProtocolAttachment: "attachment",
-	mesh.ProtocolDuplicate: "duplicate", mesh.ProtocolMissionLog: "mission_log", mesh.ProtocolAllHands: "all_hands",
+	mesh.ProtocolDuplicate: "duplicate", mesh.ProtocolMissionLog: "mission_log", mesh.ProtocolAllHands: "all_hands", mesh.ProtocolDelivery: "delivery",
 }
 
 func (b *builder) getRate(count uint64) Figure { return Figure(count) / Figure(b.scenario.DurationS) }
