@@ -47,6 +47,7 @@ const (
 	// ProtocolDelivery is relayed without an end-to-end seal, which saves 27 bytes on each hop and a key agreement at both ends. Relays can
 	// read it, any drone can forge its origin, and the origin's Incarnation may be 0. It suits only what every drone may send anyway.
 	ProtocolDelivery
+	ProtocolRelay
 	ProtocolCount
 )
 

@@ -56,6 +56,8 @@ type Config struct {
 	Devices     []radio.Device // those that the node configures itself
 	Limits      radio.Limits
 	Tuning      Tuning
+	// IsDirect makes a handheld's layer link to other handhelds instead of drones; see DirectFlag.
+	IsDirect bool
 }
 
 // localNode is the state that all parts of one Layer share.
@@ -68,6 +70,7 @@ type localNode struct {
 	selector       Selector // nil if every neighbor gets a session
 	callerObserver func(signalDBm float64)
 	self           mesh.NodeID
+	isDirect       bool
 
 	meshFilter     MeshFilter
 	isMeshFiltered bool // a beacon has shown that the mesh channel is shared
@@ -100,7 +103,7 @@ func (l *localNode) getRunningTime() time.Duration { return l.now - l.lateness.p
 // getInterface returns the radio that reaches id, or nil if no link to id is allowed.
 func (l *localNode) getInterface(id mesh.NodeID) *radioInterface {
 	switch {
-	case id == 0 || id == l.self || l.self.IsHandheld() && id.IsHandheld():
+	case id == 0 || id == l.self || l.self.IsHandheld() && id.IsHandheld() != l.isDirect:
 		return nil
 	case l.self.IsDrone() && id.IsDrone():
 		return l.interfaces[InterfaceMesh]
@@ -114,6 +117,8 @@ type Layer struct {
 	receive  func(radio.Packet) // receivePacket, bound once
 	wakeTime time.Duration      // by which this tick was requested
 	rotation int                // start of the next pass over active
+
+	receiveDirect func(radio.Packet)
 }
 
 // New returns a link layer. SetHandler must be called before Receive or Transmit.
@@ -131,7 +136,7 @@ func New(config Config) (*Layer, error) {
 	}
 	now := config.Environment.Clock.Now()
 	l := &Layer{wakeTime: mesh.Never, localNode: localNode{
-		environment: config.Environment, keyring: config.Keyring, radio: config.Radio, tuning: tuning, self: self,
+		environment: config.Environment, keyring: config.Keyring, radio: config.Radio, tuning: tuning, self: self, isDirect: config.IsDirect,
 		now: now, dataTime: now, serviceTime: mesh.Never, packet: make([]byte, 0, radio.MTU),
 	}}
 	l.receive, l.table, l.handshaker = l.receivePacket, newNeighborTable(&l.localNode), newHandshaker(&l.localNode)
@@ -256,6 +261,12 @@ func (l *Layer) GetControlBytesPerSecond(kind Interface) float64 {
 }
 
 func (l *Layer) receivePacket(packet radio.Packet) {
+	if len(packet.Data) > 0 && packet.Data[0]&DirectFlag != 0 {
+		if l.receiveDirect != nil {
+			l.receiveDirect(packet)
+		}
+		return
+	}
 	isValid := false
 	if len(packet.Data) > 0 {
 		switch packet.Data[0] {

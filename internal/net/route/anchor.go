@@ -117,5 +117,5 @@ func (r *Router) AppendAnchored(handhelds []mesh.Peer) []mesh.Peer {
 			handhelds = append(handhelds, up.Peer)
 		}
 	}
-	return handhelds
+	return r.relayServer.appendAnchored(handhelds)
 }

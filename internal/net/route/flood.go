@@ -67,13 +67,15 @@ func (f *flooder) enqueueFlood(excluded *link.Neighbor, class mesh.Class, data [
 // hop by hop, so receivers trust the drones on the path for its origin. FloodDrones returns false if there is no
 // link, payload exceeds MaxFloodBytes or the rate limit is reached.
 func (f *flooder) FloodDrones(protocol mesh.Protocol, class mesh.Class, payload []byte) bool {
-	if len(payload) > MaxFloodBytes || len(f.forwarder.neighbors.layer.GetNeighbors()) == 0 || !takeToken(f.originLimiter, f.forwarder.environment.Clock.Now()) {
+	_, isRelayed := f.forwarder.relayClient.describeLink()
+	if len(payload) > MaxFloodBytes || len(f.forwarder.neighbors.layer.GetNeighbors()) == 0 && !isRelayed || !takeToken(f.originLimiter, f.forwarder.environment.Clock.Now()) {
 		f.forwarder.countEvent("route_floods_refused")
 		return false
 	}
 	f.sequence++
 	header := wire.Buffer{kindFlood}.Peer(f.forwarder.environment.Self).Uint(f.sequence).Byte(byte(protocol))
-	return f.enqueueFlood(nil, class, append(header, payload...)) > 0
+	flood := append(header, payload...)
+	return f.enqueueFlood(nil, class, flood) > 0 || f.forwarder.relayClient.requestFlood(class, flood)
 }
 
 func (f *flooder) handleFlood(from *link.Neighbor, class mesh.Class, data []byte) {

@@ -41,6 +41,8 @@ type forwarder struct {
 	directory   *directory // nil on a handheld
 	sealer      sealer
 	parking     parkingQueue
+	relayClient *relayClient // nil on a drone
+	relayServer *relayServer // nil on a handheld
 
 	handlers      [mesh.ProtocolCount]mesh.Handler
 	loopback      []loopbackDatagram
@@ -135,6 +137,9 @@ func (f *forwarder) findNextLink(destination mesh.NodeID, class mesh.Class) *lin
 // selectNextHop returns the hop that a datagram takes next.
 func (f *forwarder) selectNextHop(q query, now time.Duration) hop {
 	f.query = q
+	if _, gateway := f.relayServer.findHandheld(q.destination); gateway != nil {
+		return hop{next: gateway}
+	}
 	direct, directCost := f.neighbors.getNeighbor(q.destination), math.Inf(1)
 	if direct != nil {
 		// Bulk data stays on a direct link until it breaks. A relay would split each chunk into two packets,
@@ -188,6 +193,9 @@ func (f *forwarder) originateDatagram(destination mesh.NodeID, protocol mesh.Pro
 }
 
 func (f *forwarder) sendEnvelope(next *neighbor, e *envelope, class mesh.Class, now time.Duration) bool {
+	if !e.isSealed() && next.id.IsHandheld() && next.id != e.destination && f.wrapEnvelope(e) != nil {
+		return false
+	}
 	f.header = e.appendHeader(f.header[:0], now)
 	pathDistance := 0
 	if len(e.trace) > 0 { // a handheld does not know it

@@ -8,7 +8,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 )
 
-// A handheld relays nothing, so it may hear several partitions, and it does not know in which one a destination is. Each
+// A handheld relays nothing between drones, so it may hear several partitions, and it does not know in which one a destination is. Each
 // drone names its partition by the lowest drone that it reaches, and such a datagram goes into every one.
 
 // maxPartitionCount bounds the copies of one datagram.
@@ -83,6 +83,9 @@ func (*droneRole) listFurtherRelays(*query, *neighbor, time.Duration) []hop { re
 func (r *Router) GetPartition(drone mesh.NodeID) mesh.NodeID {
 	if n := r.getNeighbor(drone); n != nil {
 		return n.partition
+	}
+	if r.relayClient.isLinkedTo(drone) {
+		return r.relayClient.partition
 	}
 	return 0
 }

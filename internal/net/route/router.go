@@ -14,6 +14,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/identity"
 	"github.com/vuhara/swarmnet/internal/net/access"
+	"github.com/vuhara/swarmnet/internal/net/direct"
 	"github.com/vuhara/swarmnet/internal/net/link"
 	"github.com/vuhara/swarmnet/internal/net/predict"
 )
@@ -42,6 +43,8 @@ type Config struct {
 	AccessRadio *access.Radio
 	// MeshRadio is nil unless the node configures that radio itself.
 	MeshRadio MeshRadio
+	// Direct holds a handheld's links to other handhelds. It may be nil.
+	Direct *direct.Network
 }
 
 // role is the behavior in which drones and handhelds differ.
@@ -54,7 +57,7 @@ type role interface {
 	listFurtherRelays(q *query, first *neighbor, now time.Duration) []hop
 }
 
-// Router is the network layer of one drone or handheld. Only drones relay.
+// Router is the network layer of one drone or handheld.
 type Router struct {
 	*neighborTable
 	*forwarder
@@ -80,9 +83,10 @@ func New(config Config) (*Router, error) {
 	r.forwarder = &forwarder{environment: config.Environment, neighbors: neighbors, sealer: sealer{self: config.Environment.Self, keyring: config.Keyring}}
 	if config.Environment.Self.ID.IsDrone() {
 		r.drone = newDroneRole(config, neighbors, r.forwarder)
-		r.role, r.directory = r.drone, &r.drone.directory
+		r.role, r.directory, r.relayServer = r.drone, &r.drone.directory, newRelayServer(r)
 	} else {
-		r.role = &handheldRole{neighbors: neighbors, epochs: epochCounter{value: uint16(config.Environment.Self.Incarnation)}}
+		handheld := &handheldRole{neighbors: neighbors, epochs: epochCounter{value: uint16(config.Environment.Self.Incarnation)}}
+		r.role, r.relayClient = handheld, newRelayClient(r, handheld, config.Direct)
 	}
 	if r.access, err = newAccessControl(config, r); err != nil {
 		return nil, fmt.Errorf("configure the access radio: %w", err)
@@ -97,6 +101,9 @@ func New(config Config) (*Router, error) {
 func (r *Router) Tick() {
 	r.deliverLoopback()
 	r.access.runTimers()
+	if r.relayClient != nil {
+		r.relayClient.runTimers(r.environment.Clock.Now())
+	}
 	if r.drone != nil {
 		r.drone.runTimers(r.environment.Clock.Now())
 	}
@@ -120,7 +127,7 @@ func (r *Router) IsReady() bool {
 		return false
 	}
 	if len(r.drones) == 0 {
-		return now-r.startTime >= isolationTimeout
+		return now-r.startTime >= isolationTimeout || len(r.GetDroneLinks()) > 0
 	}
 	// On a shared channel the first link takes longer than settlingTime, so a table that has never grown is not complete.
 	return r.drone == nil || r.drone.hasAllRoutes(now) && (!r.isShared || r.drone.routeGrowth.count > 1)
@@ -130,7 +137,7 @@ func (r *Router) IsReady() bool {
 // without a usable record starts a lookup. A handheld knows only whether it has a link.
 func (r *Router) IsReachable(id mesh.NodeID) bool {
 	if r.drone == nil {
-		return len(r.drones) > 0
+		return len(r.GetDroneLinks()) > 0
 	}
 	if r.getNeighbor(id) != nil || r.drone.routes.isReachable(id) {
 		return true
@@ -201,7 +208,9 @@ func (h *linkHandler) HandleDatagram(from *link.Neighbor, class mesh.Class, data
 	case len(data) == 0:
 		h.environment.Counters["route_malformed"]++
 	case data[0] == kindRelayed:
-		h.handleEnvelope(from.Peer.ID, class, data[1:])
+		if !h.relayClient.relayDown(class, data) {
+			h.handleEnvelope(from.Peer.ID, class, data[1:])
+		}
 	case data[0] == kindFlood:
 		h.handleFlood(from, class, data)
 	case data[0] == kindProbe:

@@ -7,6 +7,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/identity"
+	"github.com/vuhara/swarmnet/internal/net/direct"
 	"github.com/vuhara/swarmnet/internal/net/link"
 	"github.com/vuhara/swarmnet/internal/net/radio"
 	"github.com/vuhara/swarmnet/internal/net/route"
@@ -39,6 +40,7 @@ type Config struct {
 type Stack struct {
 	Keyring     *identity.Keyring
 	Link        *link.Layer
+	Direct      *direct.Network // nil except on a handheld
 	Router      *route.Router
 	Transfers   *transfer.Manager
 	bulletins   *bulletin.Replicator
@@ -67,27 +69,29 @@ func NewStack(config Config) (*Stack, error) {
 	if err != nil {
 		return nil, err
 	}
-	links, err := link.New(link.Config{
+	linkConfig := link.Config{
 		Environment: config.Environment, Keyring: config.Keyring, Radio: config.Radio, Devices: config.Devices, Limits: config.Limits,
 		Tuning: config.Tuning.Link,
-	})
+	}
+	links, err := link.New(linkConfig)
 	if err != nil {
 		return nil, err
 	}
+	directLinks := newDirectNetwork(linkConfig, links)
 	router, err := route.New(route.Config{
 		Environment: config.Environment, Keyring: config.Keyring, Link: links, Navigator: config.Navigator, Tuning: config.Tuning.Route,
-		AccessRadio: accessRadio, MeshRadio: meshRadio,
+		AccessRadio: accessRadio, MeshRadio: meshRadio, Direct: directLinks,
 	})
 	if err != nil {
 		return nil, err
 	}
 	bulletins := bulletin.NewReplicator(bulletin.Config{
-		Environment: config.Environment, Keyring: config.Keyring, Network: router, Links: links, Store: config.Store,
+		Environment: config.Environment, Keyring: config.Keyring, Network: router, Links: allLinks{links, directLinks}, Store: config.Store,
 	})
 	transfers := transfer.NewManager(config.Environment, router)
 	transfers.DisableParity, transfers.Navigator = config.Tuning.Link.DisableParity, config.Navigator
 	return &Stack{
-		Keyring: config.Keyring, bulletins: bulletins, Link: links, Router: router, Transfers: transfers,
+		Keyring: config.Keyring, bulletins: bulletins, Link: links, Direct: directLinks, Router: router, Transfers: transfers,
 		environment: config.Environment, store: config.Store, thirdRadio: third, nextDiskCheckAt: config.Environment.Clock.Now(),
 		duplicates: duplicate.NewDetector(duplicate.Config{Environment: config.Environment, Keyring: config.Keyring, Network: router, Links: links}),
 	}, nil
@@ -111,4 +115,7 @@ func (s *Stack) BeginTick() {
 func (s *Stack) EndTick() {
 	s.Transfers.Tick()
 	s.Link.Transmit()
+	if s.Direct != nil {
+		s.Direct.Transmit()
+	}
 }

@@ -35,6 +35,10 @@ type Outbox interface {
 	// HandleState takes a drone's pending recipients of the published entry id, and reports whether they show a new
 	// receipt. If drones is not zero, both have synced the entry.
 	HandleState(id ID, pending Recipients, drones [2]mesh.NodeID) (isChanged bool)
+	// IsPending reports whether the published entry id is addressed to recipient, whose receipt is not known.
+	IsPending(id ID, recipient mesh.NodeID) bool
+	// HandleReceipt takes the receipt of a pending recipient itself.
+	HandleReceipt(id ID, recipient mesh.NodeID)
 	// HandleThirdCopy announces that a distant drone has synced the entry id too.
 	HandleThirdCopy(id ID)
 	// ChooseDrone returns the best linked drone. After failures it avoids previous.
@@ -56,6 +60,7 @@ type Endpoint struct {
 	batcher    batcher
 	flushTimer timer.Timer
 	publisher
+	directSender
 	urgentIntake, ordinaryIntake *intake
 }
 
@@ -63,6 +68,7 @@ type Endpoint struct {
 func NewEndpoint(config EndpointConfig) *Endpoint {
 	e := &Endpoint{config: config, timers: mesh.NewTimers(config.Environment), batcher: batcher{environment: config.Environment, network: config.Network}}
 	e.flushTimer.Fire, e.publishTimer.Fire, e.partitionTimer.Fire = e.batcher.flushBatches, e.sendDue, e.checkPartitions
+	e.directTimer.Fire = e.deliverDirectly
 	now := config.Environment.Clock.Now()
 	e.nextPollAt, e.paidUntil = now, [priorityCount]time.Duration{now, now, now}
 	e.urgentIntake, e.ordinaryIntake = newIntake(e, true), newIntake(e, false)
@@ -94,6 +100,10 @@ func (e *Endpoint) HandleDatagram(origin mesh.Peer, payload []byte) {
 	drone := origin.ID
 	e.batcher.readRecords(payload, func(r *record) bool {
 		switch {
+		case drone.IsHandheld() && r.kind == kindDelivery:
+			e.selectIntake(r).handleDelivery(drone, Delivery{Data: r.Data, Age: r.age})
+		case drone.IsHandheld() && r.kind == kindReceipt:
+			e.handleDirectReceipt(drone, r.ID)
 		case !drone.IsDrone():
 			return false
 		case r.kind == kindDelivery:

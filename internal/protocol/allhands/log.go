@@ -27,6 +27,8 @@ type Network interface {
 	IsReachable(id mesh.NodeID) bool
 	// GetPartition returns a name of the partition of a handheld's neighboring drone, or 0 if that is unknown.
 	GetPartition(drone mesh.NodeID) mesh.NodeID
+	// ListDirectPeers returns the handhelds that a handheld reaches without a drone, in ascending order.
+	ListDirectPeers() []mesh.NodeID
 }
 
 // Config holds the dependencies of a Log.

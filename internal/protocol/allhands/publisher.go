@@ -57,6 +57,7 @@ func (e *Endpoint) Publish(id ID, priority Priority, isConfirmed bool) {
 	p.timer.Fire = func() { e.queuePublication(p) }
 	e.publications.Set(id, p)
 	e.queuePublication(p)
+	e.restartDirect()
 	if !e.partitionTimer.IsScheduled() {
 		e.partitions = e.listPartitions()
 		e.timers.ScheduleAfter(&e.partitionTimer, minRetryInterval)

@@ -74,6 +74,8 @@ func (n testNetwork) HasUnacknowledged(peer mesh.NodeID, class mesh.Class, _ tim
 
 func (testNetwork) GetPartition(mesh.NodeID) mesh.NodeID { return 0 }
 
+func (testNetwork) ListDirectPeers() []mesh.NodeID { return nil }
+
 // newSwarm also enrolls one handheld that never starts.
 func newSwarm(t testing.TB, seed uint64, droneCount, handheldCount, capacityBytes int) *swarm {
 	mission, err := identity.GenerateMission(1, identity.ListDevices(droneCount, handheldCount+1))
@@ -144,6 +146,10 @@ func (n *testHandheld) BuildEntry(id ID) (Entry, Age, Recipients) {
 }
 
 func (*testHandheld) HandleThirdCopy(ID) {}
+
+func (*testHandheld) IsPending(ID, mesh.NodeID) bool { return false }
+
+func (*testHandheld) HandleReceipt(ID, mesh.NodeID) {}
 
 func (n *testHandheld) HandleState(id ID, pending Recipients, drones [2]mesh.NodeID) bool {
 	sent := n.sent[id]

@@ -244,12 +244,31 @@ func (s *sender) HandleState(id allhands.ID, pending allhands.Recipients, drones
 	}
 	m.isCustodyUnavailable = m.isCustodyUnavailable || isComplete && len(pending) > 0
 	if isChanged {
-		m.envelope = nil
-		s.advanceSubmission(m)
-		s.advanceFollowers(m)
-		s.scheduleReport(&m.progressTimer, m.countUndelivered())
+		s.advanceAfterReceipts(m)
 	}
 	return isChanged
+}
+
+// IsPending implements allhands.Outbox.
+func (s *sender) IsPending(id allhands.ID, recipient mesh.NodeID) bool {
+	m := s.findOpen(ID(id))
+	index, isAddressed := slices.BinarySearch(m.recipients, recipient)
+	return isAddressed && !m.delivered.Has(index)
+}
+
+// HandleReceipt implements allhands.Outbox.
+func (s *sender) HandleReceipt(id allhands.ID, recipient mesh.NodeID) {
+	m := s.findOpen(ID(id))
+	index, _ := slices.BinarySearch(m.recipients, recipient)
+	s.settleRecipient(m, index, true)
+	s.advanceAfterReceipts(m)
+}
+
+func (s *sender) advanceAfterReceipts(m *outgoing) {
+	m.envelope = nil
+	s.advanceSubmission(m)
+	s.advanceFollowers(m)
+	s.scheduleReport(&m.progressTimer, m.countUndelivered())
 }
 
 // settleRecipient records that the recipient of m at index has sent a receipt to the log, or else was revoked.

@@ -105,7 +105,7 @@ func (t *destination) serveTasks() {
 		t.onRevoked(t)
 		return
 	}
-	if t.Self.ID.IsHandheld() && t.id != t.Self.ID && !t.hasCoverage() {
+	if t.Self.ID.IsHandheld() && t.id != t.Self.ID && !t.canReach(t.id) {
 		t.endSilence() // it says nothing about the destination
 		t.timers.ScheduleAfter(&t.timer, minPathTimeout)
 		return

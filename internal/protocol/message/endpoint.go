@@ -89,6 +89,7 @@ func (e *Endpoint) Tick() {
 		e.receiver.advanceBlockedTimes(reclaimInterval)
 	}
 	e.sender.runs.announceRun()
+	e.sender.deliverDirectly()
 	e.port.timers.Tick()
 	e.port.log.Tick()
 }

@@ -147,7 +147,7 @@ func (s *sender) handleLostContentRequest(l *link) {
 	if containsID(m.abandoned, l.recipient) {
 		return
 	}
-	if l.lastRequestAt == 0 || now-l.lastRequestAt > arrivalTimeout {
+	if l.lastRequestAt == 0 || now-l.lastRequestAt > arrivalTimeout || s.isDirectOnly() {
 		l.firstRequestAt = now
 	}
 	if l.lastRequestAt = now; now-l.firstRequestAt < blockedTimeout {

@@ -39,6 +39,7 @@ type sender struct {
 	buildLossNotice NoticeBuilder
 	buildRepeatBody RepeatBuilder
 	receiptFloodAt  time.Duration // before which queryCustodian does not flood
+	directAt        time.Duration // of the next pass of deliverDirectly
 }
 
 func newSender(p *port, box *outbox, received *inbox) *sender {
@@ -48,7 +49,7 @@ func newSender(p *port, box *outbox, received *inbox) *sender {
 	s.uplink.flow.waitEndedAt = p.Clock.Now() - waitMemory
 	s.uplink.ordinary.window, s.uplink.urgent.window = newWindow(p), newWindow(p)
 	s.runs = runAnnouncer{port: p, store: box.store, answeredAt: mesh.Never}
-	s.buildRepeatBody = getOriginalBody
+	s.buildRepeatBody, s.directAt = getOriginalBody, p.Clock.Now()
 	return s
 }
 

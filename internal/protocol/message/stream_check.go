@@ -156,7 +156,8 @@ func (a *arrival) precedes(later *arrival) bool {
 	return a.delivery.SenderPhone == later.delivery.SenderPhone && run.Nonce != laterRun.Nonce && order < 0
 }
 
-// sendChecks asks about the streams that have had no query. A flood that the network refuses does not count as one.
+// sendChecks asks about the streams that have had no query. A flood that the network refuses does not count as one,
+// except among handhelds that have no drone to ask.
 func (r *receiver) sendChecks() {
 	var queries []summary
 	now := r.Clock.Now()
@@ -169,7 +170,7 @@ func (r *receiver) sendChecks() {
 	}
 	for part := range slices.Chunk(queries, maxFloodedQueries) {
 		r.Counters["message_mark_queries"]++
-		if !r.floodSummaries(kindMarkQuery, part) {
+		if !r.floodSummaries(kindMarkQuery, part) && !r.isDirectOnly() {
 			r.timers.ScheduleAfter(&r.checks.queryTimer, checkInterval)
 			break
 		}

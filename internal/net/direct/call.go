@@ -1,0 +1,122 @@
+package direct
+
+import (
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/base/wire"
+	"github.com/vuhara/swarmnet/internal/net/link"
+	"github.com/vuhara/swarmnet/internal/net/radio"
+)
+
+// A call is an unauthenticated broadcast of its sender's ID and distance to a drone. It only suggests a handshake. A handheld
+// without a link to a drone calls periodically, and any handheld answers with a call if it would shorten the caller's path.
+
+// packetCall is followed by the sender, its Uplink.HopCount, and whether it has maxLinkCount links.
+const packetCall = link.DirectFlag | 0x01
+
+const (
+	// startDelay lets a handheld that has just started hear the drones first, and lossDelay one that has lost its last.
+	startDelay, lossDelay = time.Second, 50 * time.Millisecond
+	// The interval of calls doubles from minCallInterval to callInterval, or to twice that for a handheld with a path to a drone.
+	minCallInterval, callInterval = 125 * time.Millisecond, time.Second
+	// Beyond callersPerInterval handhelds the intervals grow, so that all calls in one place take the same airtime.
+	callersPerInterval = 25
+	// An answer waits up to maxAnswerDelay, and is dropped once sufficientAnswerCount others have made as good an offer.
+	maxAnswerDelay, sufficientAnswerCount = 100 * time.Millisecond, 2
+)
+
+// caller holds the times of this handheld's calls.
+type caller struct {
+	callTime, answerTime time.Duration // of the next periodic call, and of the next answer or mesh.Never
+	sentTime             time.Duration
+	callCount            int // since the handheld's path to a drone last became longer
+	answerCount          int // of other handhelds, since answerTime was set
+}
+
+func (n *Network) drawDelay(limit time.Duration) time.Duration {
+	return time.Duration(n.random.Int64N(int64(limit) + 1))
+}
+
+// scaleToCrowd lengthens interval by the number of handhelds that this one hears.
+func (n *Network) scaleToCrowd(interval time.Duration) time.Duration {
+	return interval * time.Duration(max(n.candidates.Len(), callersPerInterval)) / callersPerInterval
+}
+
+// CallSoon restarts the calls, as after a change of channel.
+func (n *Network) CallSoon() {
+	n.callTime, n.callCount = n.environment.Clock.Now()+n.drawDelay(n.scaleToCrowd(lossDelay)), 0
+}
+
+// isShorter reports whether a path of hopCount links is shorter than one of otherCount. A count of 0 is no path.
+func isShorter(hopCount, otherCount int) bool {
+	return hopCount > 0 && hopCount <= MaxRelayCount+1 && (otherCount == 0 || hopCount < otherCount)
+}
+
+// extendPath returns the hop count of a neighbor of a handheld that has hopCount.
+func extendPath(hopCount int) int {
+	if hopCount == 0 {
+		return 0
+	}
+	return hopCount + 1
+}
+
+func (n *Network) sendDueCall() {
+	isCalling := n.uplink.HopCount != 1 && !n.host.IsHandingOver()
+	if isCalling && n.now >= n.callTime {
+		limit := callInterval
+		if n.uplink.HopCount > 0 {
+			limit *= 2
+		}
+		interval := n.scaleToCrowd(min(minCallInterval<<min(n.callCount, 8), limit))
+		n.callTime, n.callCount = n.now+interval-n.drawDelay(interval/4), n.callCount+1
+		n.sendCall()
+	} else if n.now >= n.answerTime {
+		n.sendCall()
+	}
+	if isCalling {
+		n.environment.WakeBy(n.callTime)
+	}
+	n.environment.WakeBy(n.answerTime)
+}
+
+func (n *Network) sendCall() {
+	self := n.environment.Self.ID
+	if n.keyring.GetEnrollment(self) != nil && n.startLayer() {
+		n.layer.SolicitLink(0, 0) // broadcasts the certificate that the roster lacks
+	}
+	n.countEvent("direct_calls")
+	n.answerTime, n.sentTime = mesh.Never, n.now
+	n.header = n.header[:0].Byte(packetCall).Node(self).Size(n.uplink.HopCount).Bool(len(n.peers) >= maxLinkCount)
+	n.radio.Radio.Send(radio.BroadcastAccess, n.header, radio.Marking{Kind: radio.KindBeacon, ControlBytes: len(n.header)})
+}
+
+func (n *Network) receiveCall(packet *radio.Packet) {
+	n.now = n.environment.Clock.Now()
+	reader := wire.NewReader(packet.Data[1:])
+	id, hopCount, isFull := reader.Node(), reader.Count(MaxRelayCount+1), reader.Bool()
+	switch {
+	case reader.Err() != nil || !id.IsHandheld() || id.IsCamera():
+		n.countEvent("direct_malformed")
+	case id == n.environment.Self.ID: // a broadcast on an IP network returns to its sender
+	case n.keyring.IsMember(id):
+		n.recordCandidate(id, packet, hopCount, isFull)
+		n.considerAnswer(id, hopCount)
+	case n.keyring.IsRevoked(id) && n.startLayer():
+		n.layer.SolicitLink(id, packet.Source) // sends its revocation instead of a handshake
+	}
+}
+
+func (n *Network) considerAnswer(caller mesh.NodeID, hopCount int) {
+	if hopCount == 0 && n.uplink.HopCount == 1 {
+		n.host.ProbeDrones() // they may have failed together, and an idle link shows that only after seconds
+	}
+	switch {
+	case n.answerTime != mesh.Never && isShorter(hopCount, n.uplink.HopCount+1):
+		if n.answerCount++; n.answerCount >= sufficientAnswerCount {
+			n.answerTime = mesh.Never
+		}
+	case n.answerTime == mesh.Never && isShorter(extendPath(n.uplink.HopCount), hopCount) && len(n.peers) < maxLinkCount && n.routes[caller].hopCount != 1:
+		n.answerTime, n.answerCount = max(n.now, n.sentTime+minCallInterval)+n.drawDelay(maxAnswerDelay), 0
+	}
+}

@@ -1,0 +1,202 @@
+package simulator
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/net/direct"
+	"github.com/vuhara/swarmnet/internal/protocol/job"
+	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/testbed/evidence/history"
+	"github.com/vuhara/swarmnet/internal/testbed/model/scenario"
+)
+
+const (
+	directRadio = "{drone: {shadowing_sigma_db: 0, correlation_time_s: 13}, handheld: {shadowing_sigma_db: 0}, direct: {range_m: 200, shadowing_sigma_db: 0}}"
+	// directLimit is the promised delay of a mayday from a basement, and of a message between handhelds without a drone.
+	directLimit = 2 * time.Second
+)
+
+// In a tunnel, farHandheld is under the drones and hears no other handheld.
+var farHandheld = mesh.HandheldID(0)
+
+// getTunnelHandheld returns the handheld that is depth hops into the tunnel. That at depth 0 hears the drones.
+func getTunnelHandheld(depth int) mesh.NodeID { return mesh.HandheldID(1 + depth) }
+
+// newTunnelFixture has four drones, farHandheld, and a line of handhelds up to maxDepth, of which each hears only the next.
+func newTunnelFixture(t *testing.T, maxDepth int, radioKeys string) *fixture {
+	const handheld = "  - {name: group%d, count: 1, walk_mps: 0, drone_loss_db: %d, placement: {kind: point, at: [%d, %d], radius_m: 1}}\n"
+	text := fmt.Sprintf("seed: 1\nduration_s: 200\narea: {width_m: 1500, height_m: 1500}\ncommand_post: {at: [1200, 1200]}\nradio: %s\n"+
+		"drones: [{name: fleet, count: 4, speed_mps: [0, 0]}]\nhandhelds:\n"+handheld, radioKeys, 0, 0, 1200, 1200)
+	for depth := range maxDepth + 1 {
+		text += fmt.Sprintf(handheld, 1+depth, 100*min(depth, 1), 400+130*depth, 400)
+	}
+	parsed, err := scenario.Parse(text)
+	require.NoError(t, err)
+	return startFixture(t, Config{Scenario: parsed})
+}
+
+func (f *fixture) sendBetween(from, to mesh.NodeID, isUrgent bool) *history.Message {
+	return f.SendMessage(from, message.Request{Recipients: []mesh.NodeID{to}, Content: message.Content{Body: fmt.Append(nil, len(f.Index.Messages)), Urgent: isUrgent}})
+}
+
+func (f *fixture) sendMayday(from mesh.NodeID) *history.Message {
+	content := message.Content{Channel: message.AllHands, ContentType: client.ContentTypeMayday, Body: []byte(`{"text":"trapped"}`), Urgent: true}
+	return f.SendMessage(from, message.Request{Content: content, BuildRepeatBody: func(message.ID) []byte { return content.Body }})
+}
+
+func (f *fixture) waitForDelivery(timeout time.Duration, sent *history.Message, recipients ...mesh.NodeID) {
+	f.t.Helper()
+	f.waitUntil(timeout, fmt.Sprintf("delivery of %s to %v", sent.ID, recipients), func() bool {
+		return !slices.ContainsFunc(recipients, func(id mesh.NodeID) bool { return sent.GetDeliveryTime(id) == history.Never })
+	})
+}
+
+func (f *fixture) countDirectLinkEnds() (count int) {
+	for _, handheld := range f.handhelds {
+		count += len(f.GetStack(handheld.id).Direct.GetNeighbors())
+	}
+	return count
+}
+
+func TestDirectLinksRelayOverFourHandheldsAndNoMore(t *testing.T) {
+	t.Parallel()
+	f := newTunnelFixture(t, direct.MaxRelayCount+1, directRadio)
+	deepest, tooDeep := getTunnelHandheld(direct.MaxRelayCount), getTunnelHandheld(direct.MaxRelayCount+1)
+	mayday, answer := f.sendMayday(deepest), f.sendBetween(farHandheld, deepest, false)
+	f.waitForDelivery(directLimit, mayday, farHandheld, getTunnelHandheld(0), getTunnelHandheld(1))
+	f.waitForDelivery(directLimit, answer, deepest)
+	f.waitUntil(directLimit, "acknowledgement", func() bool { return mayday.AcknowledgedAt != history.Never })
+	assert.Equal(t, direct.MaxRelayCount+1, f.GetStack(deepest).Router.GetUplink().HopCount)
+	assert.Empty(t, f.GetStack(tooDeep).Router.GetDroneLinks())
+	f.waitForDelivery(directLimit, f.sendBetween(tooDeep, getTunnelHandheld(0), false), getTunnelHandheld(0))
+	assert.Empty(t, f.CheckSafety())
+}
+
+func TestDirectLinksCarryAJobThatFits(t *testing.T) {
+	t.Parallel()
+	f := newTunnelFixture(t, 2, directRadio)
+	record := f.SubmitJob(getTunnelHandheld(2), standardJobBytes, standardDeadline, false)
+	f.finish()
+	f.requireOutcome(record, job.Succeeded)
+	assert.Less(t, record.GetLatency().Duration(), standardDeadline)
+}
+
+func TestDirectLinksDeliverInOrderWhileTheFleetIsDown(t *testing.T) {
+	t.Parallel()
+	f := newTunnelFixture(t, direct.MaxRelayCount, directRadio)
+	first, last := getTunnelHandheld(0), getTunnelHandheld(direct.MaxRelayCount)
+	f.Kill(f.listDrones()...)
+	sent := []*history.Message{f.sendBetween(first, last, false)}
+	for range 20 {
+		sent = append(sent, f.SendMessage(first, message.Request{Content: message.Content{Channel: message.AllHands, Body: fmt.Append(nil, len(sent))}}))
+	}
+	sent = append(sent, f.sendBetween(first, last, false))
+	f.waitForDelivery(directLimit, sent[len(sent)-1], last)
+	f.waitForDelivery(directLimit, f.sendMayday(last), first, getTunnelHandheld(2))
+	for _, record := range sent {
+		assert.Equal(t, history.Never, record.AcknowledgedAt, "no drone has %s", record.ID)
+	}
+	f.Restart(scenario.DiskSame, f.listDrones()...)
+	f.finish()
+}
+
+func TestDirectLinksRecoverFromARestartOfEachRelay(t *testing.T) {
+	t.Parallel()
+	f := newTunnelFixture(t, 3, directRadio)
+	for depth := range 3 {
+		f.Kill(getTunnelHandheld(depth))
+		up, down := f.sendBetween(getTunnelHandheld(3), farHandheld, true), f.sendBetween(farHandheld, getTunnelHandheld(3), true)
+		f.Run(time.Duration(depth) * 3 * time.Second)
+		f.Restart(scenario.DiskSame, getTunnelHandheld(depth))
+		f.waitForDelivery(2*directLimit, up, farHandheld)
+		f.waitForDelivery(2*directLimit, down, getTunnelHandheld(3))
+	}
+	f.finish()
+}
+
+func TestDirectLinksExistOnlyOnNeed(t *testing.T) {
+	t.Parallel()
+	const crowdSize = 100
+	parsed, err := scenario.Parse(fmt.Sprintf(`
+seed: 1
+duration_s: 60
+area: {width_m: 1000, height_m: 1000}
+drones: [{name: fleet, count: 2, speed_mps: [0, 0]}]
+handhelds: [{name: crowd, count: %d, walk_mps: 0, placement: {kind: point, at: [500, 500], radius_m: 60}}]
+radio: %s`, crowdSize, directRadio))
+	require.NoError(t, err)
+	f := startFixture(t, Config{Scenario: parsed})
+	f.Run(3 * time.Second)
+	assert.Zero(t, f.GetCounters()["direct_calls"])
+
+	f.Kill(f.listDrones()...)
+	f.waitForDelivery(directLimit, f.sendBetween(mesh.HandheldID(crowdSize-1), mesh.HandheldID(crowdSize-2), false), mesh.HandheldID(crowdSize-2))
+	f.Run(5 * time.Second)
+	assert.Len(t, f.GetStack(mesh.HandheldID(7)).Router.ListDirectPeers(), crowdSize-1)
+	assert.Less(t, f.countDirectLinkEnds(), 8*crowdSize)
+
+	f.Restart(scenario.DiskSame, f.listDrones()...)
+	f.waitUntil(10*time.Second, "end of the links", func() bool { return f.countDirectLinkEnds() == 0 })
+	callCount := f.GetCounters()["direct_calls"]
+	f.Run(5 * time.Second)
+	assert.Equal(t, callCount, f.GetCounters()["direct_calls"])
+	assert.Zero(t, f.countDirectLinkEnds())
+}
+
+// isWithinHops reports whether a path of at most hopCount links between handhelds leads from one to another throughout the directLimit after start.
+func (f *fixture) isWithinHops(from, to mesh.NodeID, hopCount int, start time.Duration) bool {
+	start += f.loadStart
+	reached := []mesh.NodeID{from}
+	for frontier := reached; hopCount > 0; hopCount-- {
+		previousCount := len(reached)
+		for _, id := range frontier {
+			for _, link := range f.Model.Trace.GetLinks(id) {
+				if next := link.Peer; next.IsHandheld() && !slices.Contains(reached, next) && f.Model.Trace.IsLinkUpThroughout(id, next, start, start+directLimit) {
+					reached = append(reached, next)
+				}
+			}
+		}
+		frontier = reached[previousCount:]
+	}
+	return slices.Contains(reached, to)
+}
+
+// BenchmarkBasement runs basement.yaml once for each of three seeds. It reports the slowest mayday at the command post, and the delays
+// of the messages that were sent within four hops while the fleet was down.
+func BenchmarkBasement(b *testing.B) {
+	for _, seed := range []uint64{7201, 7202, 7203} {
+		b.Run(fmt.Sprint(seed), func(b *testing.B) {
+			parsed, err := scenario.Load("../../../scenarios/basement.yaml")
+			require.NoError(b, err)
+			parsed.Seed = seed
+			swarm, err := NewSwarm(Config{Scenario: parsed})
+			require.NoError(b, err)
+			result, err := scenarioRun{swarm}.runScenario(b.Context(), func() {})
+			require.NoError(b, err)
+			require.Empty(b, result.Violations)
+			f, killTime, restartTime := &fixture{Swarm: swarm}, parsed.Events[0].AtS.Duration(), parsed.Events[1].AtS.Duration()
+			var delays []time.Duration
+			for _, sent := range f.Index.Messages {
+				if at := sent.SubmittedAt.Duration(); at >= killTime && at < restartTime && f.isWithinHops(sent.Sender, sent.Recipients[0], 4, at) {
+					delays = append(delays, sent.GetLatency().Duration())
+				}
+			}
+			slices.Sort(delays)
+			onTimeCount, _ := slices.BinarySearch(delays, directLimit)
+			b.ReportMetric(float64(result.Maydays.PostP99MS), "post-p99-ms")
+			b.ReportMetric(float64(len(delays)), "messages")
+			b.ReportMetric(float64(len(delays)-onTimeCount), "late")
+			b.ReportMetric(float64(delays[len(delays)/2].Milliseconds()), "p50-ms")
+			b.ReportMetric(float64(delays[len(delays)*99/100].Milliseconds()), "p99-ms")
+			b.ReportMetric(float64(delays[len(delays)-1].Milliseconds()), "max-ms")
+		})
+	}
+}
