@@ -39,3 +39,26 @@ No node package imports the testbed, `radio.Device` has no new operation, and no
 | `lease-valid` | 1.25 s instead of 0.4 s, on the Wi-Fi model only | That is the shared channel's lease. This checker had never read a Wi-Fi run |
 | `no-invention` | A mayday's repeat must name a mayday from its sender to its recipient | The checker took each repeat for an invented message |
 | `CheckCompletion` | 10 s more on the Wi-Fi model, if a job has just become `unknown` | That happens after 60 s, which is also the limit, and its report needs seconds there |
+
+## Assertions that the earlier redesigns dropped
+
+A model that wrote none of those redesigns compared the tests with commit f8f3d34d, and restored what they had lost.
+
+| Former test | Now | Result |
+|---|---|---|
+| `message`: a delivered message without records has no status, key or notification, through two restarts | `TestDeliveredMessageWithoutRecordsHasNoStatusThroughFurtherRestarts`, `TestAbandonedMessageStaysRejected…` | Holds. The error is `ErrNotFound` instead of `ErrCorrupt`, because the sender no longer recovers such a message from the drones |
+| `message`: a second restart during the search for copies | `TestStoredMessageSurvivesTheLossOfItsRecordsAndASecondRestart` | Each message arrives once. It may be `late`, which is the documented contract |
+| `message`: a local message is `delivered` within 1 s behind a lost predecessor | `TestLocalMessagesDoNotWaitForALostPredecessor` | The inbox has it within 100 ms. **The status takes 1.02 s**, with or without a loss, because it waits 1 s for an acknowledgement. The test allows 1.1 s |
+| `custody`: no repeated offers on an occupied link; bounded batches | `lane_test.go` | Holds. The removal of each of the three conditions of `isLaneFree` fails a test |
+| `console`: open maydays after each delivery | `checkOpenMaydays` in `TestRandomHistoriesConverge` | Holds. An end needs an event that the handheld itself has |
+| `console`: a mayday shows within 500 ms under recovery load | `TestRepairsDoNotHoldBackANewMayday` | Holds with the former delays, while the post serves 48 repairs or repairs itself. It fails if each record instead of each read takes 2 ms, since a fold has 256 changes |
+| `console`: the status 503, and the fault for a lost record | `TestUnreadableRecordFailsAListingAndDamageCostsOnlyItsEvent` | Holds |
+| `console`: the same answers as a log whose disk is full | `TestStoredPagesGiveTheAnswersOfALogInMemory` | Holds, apart from revisions, which are local. It has 3,000 findings instead of 21,000, since all findings are now on pages |
+| `console`: no second copy of a mayday after an upgrade from format 3 | `api.TestLaterMemberGetsOneCopyOfAMaydayAlsoAfterAnUpgrade` | **It failed**: the inbox got a second copy with `repeat_of`. The sender now looks for earlier copies in its outbox |
+| `console`: a snapshot of format 3 discloses no private marker | `TestSnapshotOfAnEarlierFormatDisclosesNothing` | Holds. Snapshots are ignored, so the former check that one adds an unknown marker has no counterpart |
+| `console`: an outdated post sends no later private text to a former member | `TestFormerMemberReadsNoLaterPrivateTextOfAnOutdatedPost` | **Weaker.** The text is now sent without an operator's action, so that the team gets a warning at once. A former member that knows of its move stores and shows none of it. The guarantees now name this case |
+| `console`: ends that overtake their incidents | `TestNewPostKeepsEndsThatArriveBeforeTheirIncidents` | Holds |
+| `console`: the card survives the first of two closures | `TestAssigneeKeepsItsCardUntilBothSightingsOfAnAssignmentAreClosed` | Holds |
+| `console`: a replacement has nothing open after a restored post's reassignment | `TestReassignmentByARestoredPostOverrulesNoLaterAction` | Holds. It shows the mayday as closed, and does not get the finding that is now another's |
+| `cli`: a sidecar that no job has used is replaced | `TestWatchReplacesASidecarThatNoJobHasUsed` | Holds, with a corrected sidecar. That of another recording is now ignored, and modification times no longer count |
+| `channel`: survey IDs, and the airtime of unicasts within 2% | `wifi.TestSurveyShowsTheAirtimeOfUnicastsOnTheirChannelOnly` | Holds on the Wi-Fi model |

@@ -128,16 +128,28 @@ func (o *Outbox) CopyToLaterMembers(ctx context.Context, id message.ID) error {
 		recipients = event.ListMembers(contacts, event.All)
 	}
 	audience := slices.Sorted(slices.Values(original.Audience))
+	recipients = slices.DeleteFunc(slices.Clone(recipients), func(recipient mesh.NodeID) bool {
+		_, hasOriginal := slices.BinarySearch(audience, recipient)
+		return hasOriginal || recipient == id.Sender.ID || !contacts.IsEnrolled(recipient)
+	})
+	if err != nil || len(recipients) == 0 {
+		return err
+	}
+	copies, _, _ := o.listSent(ctx, "", len(recipients), func(sent message.Status) bool { // format 3 gave its copies other keys; a failed read costs only a further copy
+		mayday, isMayday := client.Content{ContentType: sent.ContentType, Data: sent.Body}.Decode().(*client.Mayday)
+		return isMayday && !sent.IsRepeat && mayday.RepeatOf == id.String()
+	})
 	for _, recipient := range recipients {
-		if _, hasOriginal := slices.BinarySearch(audience, recipient); err == nil && !hasOriginal && recipient != id.Sender.ID && contacts.IsEnrolled(recipient) {
-			request := NewCopyRequest(contacts, original, []mesh.NodeID{recipient})
-			request.IdempotencyKey = AutomaticKeyPrefix + getResendKey(id, recipient)
-			if _, err = o.SendMessage(ctx, request); errors.Is(err, message.ErrKeyConflict) {
-				err = nil
-			}
+		if slices.ContainsFunc(copies, func(sent message.Status) bool { return slices.Contains(sent.Audience, recipient) }) {
+			continue
+		}
+		request := NewCopyRequest(contacts, original, []mesh.NodeID{recipient})
+		request.IdempotencyKey = AutomaticKeyPrefix + getResendKey(id, recipient)
+		if _, err := o.SendMessage(ctx, request); err != nil && !errors.Is(err, message.ErrKeyConflict) {
+			return err
 		}
 	}
-	return err
+	return nil
 }
 
 // NewCopyRequest returns a request without an idempotency key that gives original to further recipients.

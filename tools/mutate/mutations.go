@@ -27,6 +27,7 @@ var mutations = []mutation{
 		"protocol/custody/storage.go", "revisions[index] = c.Revision",
 		"c.bodyState = bodySynced\ns.sendState(c.partnerID, c.Class, c, 0)\nrevisions[index] = c.Revision",
 	}}},
+	{"batch-on-occupied-link", custodyTests, []edit{{"protocol/custody/lane.go", "!t.config.Network.HasUnacknowledged(l.peer.ID, l.class, l.sentAt)", "true"}}},
 	{"pixels-unchecked", []string{"./internal/compute/executor"}, []edit{{"compute/executor/checks.go", "s.checksum != s.expectedChecksum", "false"}}},
 	{"weights-unchecked", []string{"./internal/compute/executor"}, []edit{{"compute/person/scanner.go", "s.network.computeMemoryChecksum() != s.network.memoryChecksum", "false"}}},
 	{"mismatch-excludes-without-success", jobTests, []edit{{"protocol/job/repeat.go", "t.hasMismatched, v.knownScanAt = true, 0", `v.excludeSelf("")`}}},

@@ -79,6 +79,39 @@ func (f *fixture) moveToTeam(callsign, team string) {
 	require.Eventually(f.t, func() bool { return f.GetHandheld(callsign).GetContact().Team == team }, time.Minute, 10*time.Millisecond)
 }
 
+// The mayday is cancelled, so that only the test asks for its copies.
+func TestLaterMemberGetsOneCopyOfAMaydayAlsoAfterAnUpgrade(t *testing.T) {
+	f := newFixture(t, inprocess.Options{})
+	ctx, sender := inprocess.NewContext(t), f.GetHandheld(inprocess.Alpha1)
+	var original message.Status
+	for _, body := range []string{`{"cancel":false}`, `{"cancel":true}`} {
+		sent, err := sender.Outbox.SendMessage(ctx, message.Request{Content: message.Content{Channel: message.AllHands, ContentType: client.ContentTypeMayday, Body: []byte(body), Urgent: true}})
+		require.NoError(t, err)
+		if original.Body == nil {
+			original = sent
+		}
+	}
+	require.Eventually(t, func() bool {
+		record, err := f.Server.GetIncidentLog(sender).GetIncident(ctx, "", original.ID.String())
+		return err == nil && !record.IsOpen()
+	}, inprocess.Timeout, 10*time.Millisecond)
+	served, unserved := mesh.HandheldID(4), mesh.HandheldID(5)
+	for _, id := range []mesh.NodeID{served, unserved} {
+		f.Enroll(identity.Device{ID: id, Callsign: "Medic " + id.String()})
+	}
+	require.Eventually(t, func() bool { return sender.GetRoster().IsEnrolled(unserved) }, inprocess.Timeout, 10*time.Millisecond)
+	request := service.NewCopyRequest(sender.GetRoster(), original, []mesh.NodeID{served})
+	request.Address, request.IdempotencyKey = "", fmt.Sprint(service.AutomaticKeyPrefix, original.ID, "/0") // as in format 3
+	earlierCopy, err := sender.Outbox.SendMessage(ctx, request)
+	require.NoError(t, err)
+	for range 2 {
+		require.NoError(t, sender.Outbox.CopyToLaterMembers(ctx, original.ID))
+	}
+	later, err := sender.Outbox.SendMessage(ctx, message.Request{Recipients: []mesh.NodeID{unserved}, Content: message.Content{Body: []byte("later")}})
+	require.NoError(t, err)
+	require.Equal(t, earlierCopy.ID.Sequence+2, later.ID.Sequence, "expected one further copy")
+}
+
 func TestInboxHidesAPhotoForAFormerTeam(t *testing.T) {
 	f := newFixture(t, inprocess.Options{})
 	post, ctx := f.GetHandheld(inprocess.CommandPost), inprocess.NewContext(t)

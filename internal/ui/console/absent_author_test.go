@@ -71,6 +71,33 @@ func TestNewPostKeepsARevokedSendersEndsThatOvertakeTheIncidents(t *testing.T) {
 	})
 }
 
+// The new post gets each closure and the withdrawal before any root, and restarts in between.
+func TestNewPostKeepsEndsThatArriveBeforeTheirIncidents(t *testing.T) {
+	runMission(t, func(m *mission) {
+		sender, mate := m.nodes[1], m.nodes[2]
+		ids := []string{m.send(sender, "", newFinding("a", "", 0, 0.9)), m.send(sender, "", client.Mayday{}, allHands)}
+		m.send(sender, "", newFinding("b", "", 500, 0.9))
+		m.deliverAll()
+		m.send(sender, "", client.SurvivorReport{JobID: "b", IsWithdrawn: true})
+		for _, id := range ids {
+			m.respond(m.nodes[0], id, client.ResponseClosed, "")
+		}
+		m.deliverAll(mate)
+		post := m.enrollEmptyPost("new post")
+		for _, sent := range append(m.nodes[0].listSent(), sender.listSent()[3]) {
+			m.deliver(sent, post)
+		}
+		m.revoke(1)
+		waitUntilIdle()
+		require.Empty(m.t, post.listIncidents(""))
+		post.deleteInbox()
+		m.restart(post)
+		m.deliverAll(m.nodes[0], m.nodes[firstPost], m.nodes[3]) // only the outdated team mate has the roots
+		require.ElementsMatch(m.t, summarizeIncidents(m.nodes[0].listIncidents("")), summarizeIncidents(post.listIncidents("")))
+		m.requireNothingOpen(post)
+	})
+}
+
 func TestSurvivingPostForwardsADelayedClosureOfARevokedSendersFinding(t *testing.T) {
 	runMission(t, func(m *mission) {
 		closing, id := m.nodes[0], m.send(m.nodes[1], "", newFinding("a", "", 0, 0.9))

@@ -54,6 +54,10 @@ type root struct {
 	knownIDs []string
 }
 
+func (r *root) hasSamePerson(other *root) bool {
+	return r.id.Sender.ID == other.id.Sender.ID && r.phone == other.phone && r.holder == other.holder
+}
+
 // history is a random sequence of operations on a mission, each taken from its author's view at the time.
 type history struct {
 	*mission
@@ -369,6 +373,55 @@ func (h *history) deliverRandomly() {
 		} else {
 			h.deliver(pending.messages[0], pending.recipient)
 		}
+		if contentType := pending.messages[0].ContentType; contentType != client.ContentTypeSurvivor && contentType != client.ContentTypeMarker {
+			h.checkOpenMaydays(pending.recipient)
+		}
+	}
+}
+
+// checkOpenMaydays holds at any moment. It requires that p shows a mayday as ended only if p itself has a
+// later cancellation of that person, or a closure of that or a later mayday, and that it shows no mayday whose cancellation it has.
+func (h *history) checkOpenMaydays(p *commandPost) {
+	synctest.Wait()
+	require.NoError(h.t, p.log.Refresh(h.t.Context()))
+	isOpen := map[string]bool{}
+	for _, phone := range []string{"", "Ana"} {
+		list, err := p.log.ListIncidents(h.t.Context(), incident.Query{Reader: phone, Kind: fold.KindMayday})
+		require.NoError(h.t, err)
+		for _, record := range list.Incidents {
+			for _, id := range record.MessageIDs {
+				isOpen[id] = record.IsOpen()
+			}
+		}
+	}
+	maydays := slices.DeleteFunc(slices.Clone(h.roots), func(sent *root) bool { return !sent.isMayday && !sent.isCancel })
+	var ids []message.ID
+	for _, sent := range maydays {
+		ids = append(ids, sent.id)
+	}
+	records, err := p.ReadEvents(h.t.Context(), ids)
+	require.NoError(h.t, err)
+	isHeld, isClosed, isNamed := map[message.ID]bool{}, map[message.ID]bool{}, map[message.ID]bool{}
+	for _, record := range records {
+		isHeld[record.ID] = true
+		for _, id := range record.Names {
+			isClosed[id] = isClosed[id] || record.Status == client.ResponseClosed
+			isNamed[id] = isNamed[id] || record.Kind == event.KindCancellation // a handheld repeats a cancellation for a mayday that its disk had lost
+		}
+	}
+	for index, mayday := range maydays {
+		switch open, isShown := isOpen[mayday.id.String()]; {
+		case !mayday.isMayday || !isShown:
+		case open:
+			require.False(h.t, slices.ContainsFunc(maydays, func(later *root) bool {
+				return isHeld[later.id] && slices.Contains(later.knownIDs, mayday.id.String())
+			}), "%s shows the cancelled mayday %s", p.self, mayday.id)
+		default:
+			isRepeated := slices.ContainsFunc(maydays[index:], func(later *root) bool { return later.hasSamePerson(mayday) && isNamed[later.id] })
+			require.True(h.t, slices.ContainsFunc(maydays[index:], func(later *root) bool {
+				return later.hasSamePerson(mayday) && (later.isCancel && (isHeld[later.id] || isRepeated) || later.isMayday && isClosed[later.id])
+			}), "%s has ended the mayday %s", p.self, mayday.id)
+		}
 	}
 }
 
@@ -591,7 +644,10 @@ func encodeByID(t testing.TB, records []*fold.Incident) map[string]string {
 	encoded := map[string]string{}
 	for _, record := range records {
 		copied := *record
-		copied.Revision = 0
+		if copied.Revision = 0; copied.Batch != nil {
+			copied.Batch = new(*copied.Batch)
+			copied.Batch.Revision = 0
+		}
 		value, err := json.Marshal(&copied)
 		require.NoError(t, err)
 		require.Empty(t, encoded[record.ID], "%s is listed twice", record.ID)
@@ -737,7 +793,7 @@ func (o *oracle) checkMaydays() {
 				isClosed := slices.ContainsFunc(slices.Collect(maps.Values(o.sent)), func(action *event.Record) bool {
 					return action.Status == client.ResponseClosed && slices.Contains(action.Names, later.id)
 				})
-				return later.id.Sender.ID == mayday.id.Sender.ID && later.phone == mayday.phone && later.holder == mayday.holder && (later.isCancel || later.isMayday && isClosed)
+				return later.hasSamePerson(mayday) && (later.isCancel || later.isMayday && isClosed)
 			}), "%s has ended the mayday %s", p.self, mayday.id)
 		}
 	}

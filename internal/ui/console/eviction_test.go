@@ -3,8 +3,11 @@ package console
 import (
 	"fmt"
 	"math/rand/v2"
+	"net/http"
+	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -98,6 +101,45 @@ func TestOutlinesOfThePagesChangeNoAnswerAndDamageLosesNoFinding(t *testing.T) {
 		p.listIncidents("")
 		waitUntilIdle()
 		require.Equal(t, damaged.Sightings, p.listIncidents("message_id=" + damaged.ID)[0].Sightings, "the record is derived again")
+	})
+}
+
+// The second log has a disk that refuses every write, so it answers from memory and never from a page.
+func TestStoredPagesGiveTheAnswersOfALogInMemory(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		stored, resident := newHandheld(t, 0, newRoster(firstPost)), newHandheld(t, 0, newRoster(firstPost))
+		resident.applyChange(func() { resident.writeErr = store.ErrFull })
+		var ids []string
+		for round, count := range []int{2500, 3000, 3000, 3000} {
+			for index := len(ids); index < count; index++ {
+				resident.receiveMessage(1, client.ContentTypeSurvivor, newGridFinding(index, fmt.Sprint(index)))
+				ids = append(ids, stored.receiveMessage(1, client.ContentTypeSurvivor, newGridFinding(index, fmt.Sprint(index))))
+			}
+			waitUntilIdle()
+			require.NotEmpty(t, stored.listKeys(indexPagePrefix))
+			require.Empty(t, resident.listKeys(indexPagePrefix))
+			if round == 2 {
+				stored.setRecordError(indexPagePrefix, store.ErrCorrupt)
+			}
+			if round > 0 {
+				stored.restartConsole()
+			}
+			resident.changeFindings(ids, uint64(round))
+			stored.changeFindings(ids, uint64(round))
+			time.Sleep(time.Minute) // for the updates of the assignees
+			for _, query := range []string{
+				"", "status=open&order=probability&group=batch", "q=dji_123", "status=closed", "status=ended", "verdict=person",
+				"batch=h1/flight-2&min_probability=0.8", "bounds=-500,-500,500,500", "message_id=" + strings.Join(ids[:300], ","),
+			} {
+				expected := encodeByID(t, resident.listIncidents(query))
+				require.NotEmpty(t, expected, query)
+				require.Equal(t, expected, encodeByID(t, stored.listIncidents(query)), query)
+			}
+			const clusterPath = "clusters?status=open&cell_m=1000"
+			require.Equal(t, resident.callEndpoint(http.MethodGet, clusterPath, "").Body.String(), stored.callEndpoint(http.MethodGet, clusterPath, "").Body.String())
+			require.Equal(t, resident.getMap().Totals, stored.getMap().Totals)
+		}
 	})
 }
 

@@ -54,6 +54,8 @@ type commandPost struct {
 	laterRoster atomic.Pointer[roster.Roster] // replaces roster while the log runs
 
 	network *mission // nil for a handheld without one
+	// readDelay is the time of each read of the log, and syncDelay that of each write. They are set while the log is stopped.
+	readDelay, syncDelay time.Duration
 
 	mutex           sync.Mutex // guards the remaining fields, which the log's goroutine reads
 	roster          *roster.Roster

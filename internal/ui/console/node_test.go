@@ -219,6 +219,7 @@ func (p *commandPost) listKeys(prefix string) (keys []string) {
 }
 
 func (p *commandPost) ReadRecords(_ context.Context, keys []string) (records []service.Record, _ error) {
+	time.Sleep(p.readDelay)
 	defer p.lockState()()
 	for _, key := range keys {
 		records = append(records, p.getRecord(key))
@@ -239,6 +240,7 @@ func (p *commandPost) VisitRecords(ctx context.Context, prefix string, visit fun
 }
 
 func (p *commandPost) WriteRecords(_ context.Context, operations []store.Operation) error {
+	time.Sleep(p.syncDelay)
 	defer p.lockState()()
 	return p.writeRecords(operations)
 }
@@ -276,6 +278,7 @@ func (p *commandPost) FlushEvents(ctx context.Context) error {
 }
 
 func (p *commandPost) ReadEvents(ctx context.Context, ids []message.ID) ([]*event.Record, error) {
+	time.Sleep(p.readDelay)
 	return callReplica(ctx, p, func(r *replica.Replica, done func([]*event.Record, error)) { r.ReadRelated(ids, done) })
 }
 

@@ -160,6 +160,14 @@ func TestAssigneeKeepsAMaydayWhoseFirstMessageAnotherPostClosed(t *testing.T) {
 	})
 }
 
+// hideFormerTeamsMessages filters the inbox as service.User.ReadInbox does.
+func (p *commandPost) hideFormerTeamsMessages() {
+	defer p.lockState()()
+	p.inbox = slices.DeleteFunc(p.inbox, func(delivery message.Delivery) bool {
+		return event.IsForFormerTeam(p.GetRoster(), p.self, delivery.Content)
+	})
+}
+
 func TestFormerMemberReadsNothingThatAnOutdatedPostAssignsToItsTeam(t *testing.T) {
 	for name, content := range map[string]message.Content{
 		"mayday": {ContentType: client.ContentTypeMayday, Body: []byte(`{"text":"gas leak"}`), Urgent: true},
@@ -182,13 +190,8 @@ func TestFormerMemberReadsNothingThatAnOutdatedPostAssignsToItsTeam(t *testing.T
 				m.respond(post, sent.ID.String(), client.ResponseAssigned, "team:south")
 				m.deliverAll()
 				require.True(m.t, canReadText(former, "", "gas leak"), "the outdated post has addressed the former member")
-				for _, p := range []*commandPost{former, member} {
-					p.applyChange(func() { // as service.User.ReadInbox does
-						p.inbox = slices.DeleteFunc(p.inbox, func(delivery message.Delivery) bool {
-							return event.IsForFormerTeam(p.GetRoster(), p.self, delivery.Content)
-						})
-					})
-				}
+				former.hideFormerTeamsMessages()
+				member.hideFormerTeamsMessages()
 				require.False(m.t, canReadText(former, "", "gas leak"))
 				require.Empty(m.t, former.listKeys(getEventKey(sent.ID)))
 				require.True(m.t, canReadText(member, "", "gas leak"))

@@ -123,6 +123,26 @@ func TestOnlyThePresentMembersOfATeamGetALaterPrivateMaydayText(t *testing.T) {
 	})
 }
 
+func TestFormerMemberReadsNoLaterPrivateTextOfAnOutdatedPost(t *testing.T) {
+	runMission(t, func(m *mission) {
+		m.moveRescuer(2, "south")
+		post := m.nodes[0]
+		m.assignNewIncident(client.Mayday{Text: "trapped", Position: getPositionEast(100, 0)}, client.AddressCommandPost, "team:south")
+		outdatedRoster := post.GetRoster()
+		m.moveRescuer(2, "east")
+		post.laterRoster.Store(outdatedRoster)
+		m.send(m.nodes[1], "", client.Mayday{Text: "gas leak", Position: getPositionEast(900, 0)}, client.AddressCommandPost)
+		m.requireDestination(900)
+		m.publishRoster()
+		m.deliverAll()
+		m.requireSubject(m.nodes[3], "gas leak")
+		former := m.nodes[2]
+		m.requireTextNotStored(former, "gas leak")
+		former.hideFormerTeamsMessages()
+		require.False(m.t, canReadText(former, "", "gas leak"))
+	})
+}
+
 func TestPostRepeatsNoPrivateSubjectThatItGotFromTheAssignee(t *testing.T) {
 	runMission(t, func(m *mission) {
 		m.assignNewIncident(client.Mayday{Text: "trapped"}, allHands, "h3")

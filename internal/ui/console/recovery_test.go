@@ -12,6 +12,7 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/mission/event"
 	"github.com/vuhara/swarmnet/internal/mission/fold"
 	"github.com/vuhara/swarmnet/internal/mission/incident"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
@@ -184,4 +185,23 @@ func TestRescuerKeepsEveryOpenFinding(t *testing.T) {
 	alerts := p.getAlerts("")
 	require.Len(t, alerts.Maydays, 1)
 	require.Equal(t, findingCount, alerts.OpenSurvivorCount)
+}
+
+func TestUnreadableRecordFailsAListingAndDamageCostsOnlyItsEvent(t *testing.T) {
+	p := newCommandPost(t, false)
+	intactID, damagedID := p.receiveMessage(1, client.ContentTypeSurvivor, newFinding("a", "", 0, 0.9)), p.receiveMessage(1, client.ContentTypeSurvivor, newFinding("b", "", 99, 0.9))
+	p.awaitWritten()
+	p.deleteInbox()
+	p.restartConsole()
+	p.setRecordError("view/finding/"+intactID, store.ErrUnreadable)
+	require.Equal(t, http.StatusServiceUnavailable, p.callEndpoint(http.MethodGet, "incidents", "").Code)
+
+	p.setRecordError("view/finding/"+intactID, nil)
+	p.setRecordError("view/finding/"+damagedID, store.ErrCorrupt)
+	p.setRecordError(getEventKey(event.ParseIDs(damagedID)[0]), store.ErrCorrupt)
+	require.Equal(t, []string{"survivor h1 active new"}, summarizeIncidents(p.listIncidents("")))
+	p.waitUntil("the loss is shown", func() bool {
+		return slices.Equal(listTexts(p.getMap().Findings), []string{"The incident log lost 1 record to disk damage; other handhelds supply what they have"})
+	})
+	require.Equal(t, 1, p.getAlerts("").OpenSurvivorCount)
 }

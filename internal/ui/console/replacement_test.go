@@ -79,6 +79,8 @@ func TestReassignmentByARestoredPostOverrulesNoLaterAction(t *testing.T) {
 		require.Len(m.t, listAssignments(m.nodes[2]), 1)
 		require.Empty(m.t, m.nodes[1].listIncidents("status=open&kind=mayday"))
 		require.Empty(m.t, listAssignments(replacement))
+		require.Equal(m.t, []string{"mayday h1 active closed h3"}, summarizeIncidents(replacement.listIncidents("")))
+		m.requireNothingOpen(replacement)
 	})
 }
 

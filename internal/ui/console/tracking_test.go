@@ -139,6 +139,27 @@ func TestAssigneeHasOneCardForAReopenedFindingAndALaterSighting(t *testing.T) {
 	}
 }
 
+// The other post assigns two sightings as one finding, of which h0 has closed the first before it gets the second.
+func TestAssigneeKeepsItsCardUntilBothSightingsOfAnAssignmentAreClosed(t *testing.T) {
+	runMission(t, func(m *mission) {
+		post, other := m.nodes[0], m.nodes[firstPost]
+		firstID := m.send(m.nodes[1], "", newFinding("a", "", 0, 0.9))
+		m.deliverAll()
+		secondID := m.send(m.nodes[2], "", newFinding("b", "", 1, 0.9))
+		m.deliverAll(post)
+		m.respond(other, firstID, client.ResponseAssigned, "h3")
+		m.deliverAll(post)
+		for _, status := range []client.ResponseStatus{client.ResponseAcknowledged, client.ResponseNew, client.ResponseClosed} { // the closure's clock exceeds the assignment's
+			m.respond(post, firstID, status, "")
+		}
+		m.deliverAll()
+		require.Len(m.t, listAssignments(m.nodes[3]), 1)
+		m.respond(post, secondID, client.ResponseClosed, "")
+		m.deliverAll()
+		require.Empty(m.t, listAssignments(m.nodes[3]))
+	})
+}
+
 // reassignSplitFinding has h0 assign h3 a finding with a withdrawn sighting, which the other post has as two findings.
 // That post then assigns h2.
 func (m *mission) reassignSplitFinding() string {

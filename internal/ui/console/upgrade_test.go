@@ -1,6 +1,8 @@
 package console
 
 import (
+	"bytes"
+	"compress/gzip"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -266,6 +268,24 @@ func TestUpgradeKeepsThePositionOfAnAllHandsMaydayBeforeAPrivateOne(t *testing.T
 		enrolled := m.enroll(roster.Contact{ID: mesh.HandheldID(7), Callsign: "medic"})
 		m.deliverAll()
 		require.Equal(m.t, getPositionEast(100, 0), enrolled.listIncidents("")[0].Position)
+	})
+}
+
+// Such a snapshot can still wait on the drones or in the inbox at the upgrade.
+func TestSnapshotOfAnEarlierFormatDisclosesNothing(t *testing.T) {
+	runMission(t, func(m *mission) {
+		post := m.nodes[0]
+		m.send(m.nodes[1], "", client.Marker{UID: "patient", Remarks: "diagnosis"}, "Ana@h0")
+		m.deliverAll()
+		var body bytes.Buffer
+		writer := gzip.NewWriter(&body)
+		_, err := writer.Write([]byte(`[{"id":"marker-patient","kind":"marker","state":"active","sender":"h1","address":"h1","text":"diagnosis","marker":{"uid":"patient"},"sent_at":"2020-01-02T03:04:05Z"}]`))
+		require.NoError(m.t, errors.Join(err, writer.Close()))
+		post.receiveContent(1, message.Content{ContentType: client.ContentTypeInternalPrefix + "incidents+gzip", Body: body.Bytes(), Urgent: true})
+		m.deliverAll()
+		require.True(m.t, canReadText(post, "Ana", "diagnosis"))
+		require.False(m.t, canReadText(post, "", "diagnosis"))
+		require.Empty(m.t, post.listIncidents(""))
 	})
 }
 
