@@ -101,7 +101,7 @@ func TestLaterMemberGetsOneCopyOfAMaydayAlsoAfterAnUpgrade(t *testing.T) {
 	}
 	require.Eventually(t, func() bool { return sender.GetRoster().IsEnrolled(unserved) }, inprocess.Timeout, 10*time.Millisecond)
 	request := service.NewCopyRequest(sender.GetRoster(), original, []mesh.NodeID{served})
-	request.Address, request.IdempotencyKey = "", fmt.Sprint(service.AutomaticKeyPrefix, original.ID, "/0") // as in format 3
+	request.IdempotencyKey = fmt.Sprint(service.AutomaticKeyPrefix, original.ID, "/0") // as in format 3
 	earlierCopy, err := sender.Outbox.SendMessage(ctx, request)
 	require.NoError(t, err)
 	for range 2 {
