@@ -23,6 +23,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/field/camera"
 	"github.com/vuhara/swarmnet/internal/net/radio"
 	"github.com/vuhara/swarmnet/internal/node/assembly"
+	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/ui/httpserver"
 	"github.com/vuhara/swarmnet/internal/ui/tak"
@@ -72,6 +73,8 @@ type DroneConfig struct {
 	Config    `yaml:",inline"`
 	Autopilot AutopilotConfig   `yaml:"autopilot"`
 	JobKinds  []external.Config `yaml:"job_kinds"`
+	// Cores is how many scans or commands run at once. Zero means executor.CountSpareCores.
+	Cores int `yaml:"cores"`
 	// AllowUnisolatedCommands offers JobKinds on a system without mount namespaces, where their commands can read the
 	// device's key. It is off for that reason; turn it on only for trusted commands (journal/restore-operation.md).
 	AllowUnisolatedCommands bool   `yaml:"allow_unisolated_commands"`
@@ -173,6 +176,8 @@ func LoadDroneConfig(path string) (DroneConfig, error) {
 		err = fmt.Errorf("autopilot.system_id is %d, expected 1 to 255", c.Autopilot.SystemID)
 	case c.Autopilot.ComponentID < 0 || c.Autopilot.ComponentID == 1 || c.Autopilot.ComponentID > 255:
 		err = fmt.Errorf("autopilot.component_id is %d, expected 2 to 255; 1 is the autopilot", c.Autopilot.ComponentID)
+	case c.Cores < 0 || c.Cores > job.MaxCoreCount:
+		err = fmt.Errorf("cores is %d, expected 1 to %d", c.Cores, job.MaxCoreCount)
 	case c.Autopilot.Endpoint != "" && c.Position != nil:
 		err = errors.New("position and autopilot.endpoint exclude each other")
 	case c.Autopilot.Endpoint != "":

@@ -1,6 +1,7 @@
 package field
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -65,7 +66,7 @@ func assembleDrone(shutdown context.Context, p *process, config DroneConfig, pos
 		}
 		navigator = s.vehicle
 	}
-	runner, err := executor.NewRunner(executor.RunnerConfig{Post: p.loop.Post, Commands: p.selectJobKinds(config)})
+	runner, err := executor.NewRunner(executor.RunnerConfig{Post: p.loop.Post, CoreCount: cmp.Or(config.Cores, executor.CountSpareCores()), Commands: p.selectJobKinds(config)})
 	if err != nil {
 		return err
 	}
@@ -74,6 +75,7 @@ func assembleDrone(shutdown context.Context, p *process, config DroneConfig, pos
 		return nil
 	})
 	stackConfig := p.newStackConfig(config.Config, navigator)
+	stackConfig.IsFixed = config.Position != nil
 	if config.Camera != "" {
 		if err := assembleCamera(p, config, &stackConfig, s.vehicle, poses); err != nil {
 			return err

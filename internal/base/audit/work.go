@@ -9,11 +9,15 @@ import (
 // Work is the evidence of one paced execution.
 type Work struct {
 	// These are from the execution's job.Work and job.Part.
-	Columns   int `json:"columns,omitempty"`
-	Rows      int `json:"rows,omitempty"`
-	PartIndex int `json:"part,omitempty"`
-	PartCount int `json:"parts,omitempty"`
-	PartShift int `json:"shift,omitempty"`
+	Columns      int `json:"columns,omitempty"`
+	Rows         int `json:"rows,omitempty"`
+	PartIndex    int `json:"part,omitempty"`
+	PartCount    int `json:"parts,omitempty"`
+	PartShift    int `json:"shift,omitempty"`
+	SubpartIndex int `json:"subpart,omitempty"`
+	SubpartCount int `json:"subparts,omitempty"`
+	// OtherSubparts is the work of the execution's other cores.
+	OtherSubparts []*Work `json:"others,omitempty"`
 	// ClockID tells the clocks of a drone's incarnations apart. ClockUS is that clock's reading at the event.
 	ClockID int64 `json:"clock_id"`
 	ClockUS int64 `json:"clock_us"`

@@ -46,14 +46,14 @@ func TestDefectiveScanFailsInsteadOfFindingNobody(t *testing.T) {
 		_, err = runner.runTask(newTask(KindPerson, input))
 		require.ErrorIs(t, err, job.ErrInputMismatch)
 		defect = workmodel.Defect{BitFlips: person.BitFlips{WeightCount: 1}}
-		processID := runner.GetScanProcessID()
+		processID := runner.ListScanProcessIDs()[0]
 		_, err = runner.runTask(newTask(KindPerson, input))
 		require.ErrorIs(t, err, job.ErrCorruptWeights)
 		defect = workmodel.Defect{}
 		output, err := runner.runTask(newTask(KindPerson, input))
 		require.NoError(t, err)
 		assert.False(t, runner.Summarize(KindPerson, output).IsEmpty)
-		assert.NotEqual(t, processID, runner.GetScanProcessID(), "a new process decodes the weights again")
+		assert.NotEqual(t, processID, runner.ListScanProcessIDs()[0], "a new process decodes the weights again")
 	}
 	output, err := Execute(t.Context(), KindPerson, sampledata.EmptyImage)
 	require.NoError(t, err)

@@ -87,7 +87,7 @@ type personScanner []*person.Scanner
 func newPersonScanner(d Detector, info frameInfo, part job.Part) (frameScanner, error) {
 	task := person.Task{
 		Width: info.Width, Height: info.Height, PartIndex: part.Index, PartCount: part.Count, PartShift: float64(part.Shift) / job.StripCount,
-		BitFlips: d.defect.BitFlips,
+		SubpartIndex: part.SubpartIndex, SubpartCount: part.SubpartCount, BitFlips: d.defect.BitFlips,
 	}
 	var scanners personScanner
 	for _, task.Normalization = range info.listNormalizations() {
@@ -109,18 +109,26 @@ func (s personScanner) AddRows(ctx context.Context, pixels []uint16) error {
 	return nil
 }
 
-// getOutput concatenates the scanners' parts. Each but the last has a length prefix.
-func (s personScanner) getOutput(ctx context.Context) ([]byte, error) {
+func (s personScanner) getOutput(ctx context.Context) (_ []byte, err error) {
+	parts := make([]person.Part, len(s))
+	for index, scanner := range s {
+		parts[index], err = scanner.Finish(ctx)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return encodePersonParts(parts)
+}
+
+// encodePersonParts concatenates the parts of a frame's intensity ranges. Each but the last has a length prefix.
+func encodePersonParts(parts []person.Part) (_ []byte, err error) {
 	var prefixed wire.Buffer
 	var encoded []byte
-	for index, scanner := range s {
+	for index, part := range parts {
 		if index > 0 {
 			prefixed = prefixed.Bytes(encoded)
 		}
-		part, err := scanner.Finish(ctx)
-		if err == nil {
-			encoded, err = part.MarshalBinary()
-		}
+		encoded, err = part.MarshalBinary()
 		if err != nil {
 			return nil, err
 		}
@@ -128,7 +136,8 @@ func (s personScanner) getOutput(ctx context.Context) ([]byte, error) {
 	return append(prefixed, encoded...), nil
 }
 
-func mergePersonParts(info frameInfo, outputs [][]byte) (detections []thermal.Detection, _ error) {
+// decodePersonParts returns the parts that outputs have for each intensity range of a frame.
+func decodePersonParts(info frameInfo, outputs [][]byte) ([][]person.Part, error) {
 	partsByRange := make([][]person.Part, len(info.listNormalizations()))
 	for _, output := range outputs {
 		reader := wire.NewReader(output)
@@ -143,6 +152,30 @@ func mergePersonParts(info frameInfo, outputs [][]byte) (detections []thermal.De
 			}
 			partsByRange[index] = append(partsByRange[index], part)
 		}
+	}
+	return partsByRange, nil
+}
+
+// joinPersonSubparts returns the output of one part of a frame from those of its subparts.
+func joinPersonSubparts(info frameInfo, outputs [][]byte) ([]byte, error) {
+	subpartsByRange, err := decodePersonParts(info, outputs)
+	if err != nil {
+		return nil, err
+	}
+	parts := make([]person.Part, len(subpartsByRange))
+	for index, subparts := range subpartsByRange {
+		parts[index], err = person.JoinSubparts(subparts)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return encodePersonParts(parts)
+}
+
+func mergePersonParts(info frameInfo, outputs [][]byte) (detections []thermal.Detection, _ error) {
+	partsByRange, err := decodePersonParts(info, outputs)
+	if err != nil {
+		return nil, err
 	}
 	for _, parts := range partsByRange {
 		found, err := person.Merge(parts)

@@ -48,20 +48,62 @@ func Merge(kind string, partialOutputs [][]byte) (output []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	parts := make([]findings, len(partialOutputs))
-	for index, encoded := range partialOutputs {
+	parts, err := decodeParts(partialOutputs, func(index int, first job.Part) job.Part {
+		return job.Part{Index: index, Count: len(partialOutputs), Shift: first.Shift}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return detector.encodeResult(parts)
+}
+
+// joinSubparts returns the output of part of a job of KindPerson from those of its subparts.
+func joinSubparts(part job.Part, outputs [][]byte) (output []byte, err error) {
+	defer recoverPanic(&err)
+	part.Count = max(part.Count, 1)
+	subparts, err := decodeParts(outputs, func(int, job.Part) job.Part { return part })
+	if err != nil {
+		return nil, err
+	}
+	joined := subparts[0]
+	for index, frame := range joined.image.Frames {
+		if frame.Skipped == "" {
+			joined.frameOutputs[index], err = joinPersonSubparts(frame, listFrameOutputs(subparts, index))
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	if !part.IsWhole() {
+		return joined.encode()
+	}
+	return detectors[KindPerson].encodeResult([]findings{joined})
+}
+
+// decodeParts requires that all outputs describe one image, and that each has the part that getExpected returns for its index.
+func decodeParts(outputs [][]byte, getExpected func(index int, first job.Part) job.Part) (parts []findings, err error) {
+	parts = make([]findings, len(outputs))
+	for index, encoded := range outputs {
 		parts[index], err = decodeFindings(encoded)
 		if err != nil {
 			return nil, fmt.Errorf("partial output %d: %w", index, err)
 		}
-		if parts[index].part != (job.Part{Index: index, Count: len(parts), Shift: parts[0].part.Shift}) || !reflect.DeepEqual(parts[index].image, parts[0].image) {
+		if parts[index].part != getExpected(index, parts[0].part) || !reflect.DeepEqual(parts[index].image, parts[0].image) {
 			return nil, fmt.Errorf("partial output %d of %d belongs to another part or image", index, len(parts))
 		}
 	}
 	if len(parts) == 0 || !parts[0].image.isValid() {
 		return nil, errors.New("the partial outputs describe no image")
 	}
-	return detector.encodeResult(parts)
+	return parts, nil
+}
+
+func listFrameOutputs(parts []findings, frameIndex int) [][]byte {
+	outputs := make([][]byte, len(parts))
+	for index, part := range parts {
+		outputs[index] = part.frameOutputs[frameIndex]
+	}
+	return outputs
 }
 
 func (d Detector) buildResult(parts []findings) (Result, error) {
@@ -74,11 +116,7 @@ func (d Detector) buildResult(parts []findings) (Result, error) {
 		if frame.Skipped != "" {
 			continue
 		}
-		outputs := make([][]byte, len(parts))
-		for partIndex, part := range parts {
-			outputs[partIndex] = part.frameOutputs[index]
-		}
-		detections, err := d.merge(frame, outputs)
+		detections, err := d.merge(frame, listFrameOutputs(parts, index))
 		if err != nil {
 			return Result{}, err
 		}

@@ -37,6 +37,8 @@ type RunnerConfig struct {
 	// saves several thread wake-ups for each.
 	After func(time.Duration, func())
 	Mode  Mode
+	// CoreCount is how many pieces of work run at once, up to job.MaxCoreCount. Zero means 1.
+	CoreCount int
 	// Pace applies in ModePaced and ModeBusy. A zero ComputeFactor means 1.
 	Pace workmodel.Pace
 	// DrawDefect, if not nil, is called at the start of each execution. Only the testbed sets it.
@@ -45,26 +47,26 @@ type RunnerConfig struct {
 	Commands []external.Config
 }
 
-// Runner implements job.VerifiableRunner. One goroutine runs the pieces, those of built-in kinds in a child process.
+// Runner implements job.VerifiableRunner. Each busy core has a goroutine that runs pieces, those of built-in kinds in
+// child processes. A process runs one piece at a time, so its death names the input that caused it.
 type Runner struct {
 	Checks
 	config    RunnerConfig
 	kinds     []string
 	estimator durationEstimator // belongs to the event loop
 	startTime time.Time
-	process   sandbox.Process // belongs to the goroutine
+	// decodingShare is the share of a scan that each of its parts repeats. It is measured only in ModeNative.
+	decodingShare float64
+	// processes is indexed by workmodel.Piece.Worker. Each but the first starts with its first piece.
+	processes []sandbox.Process
 
-	ctx       context.Context
-	cancel    context.CancelFunc
-	goroutine sync.WaitGroup
-	pieces    chan workmodel.Piece[*execution] // for the goroutine, when it is idle
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
 
-	// mutex guards the fields below, and each execution's progress and availableBytes.
+	// mutex guards schedule, and some fields of each execution.
 	mutex    sync.Mutex
-	schedule workmodel.Schedule[*execution]
-	// isOccupied is set while a piece runs. timedPiece is that piece if it waits for config.After.
-	isOccupied bool
-	timedPiece *workmodel.Piece[*execution]
+	schedule workmodel.Schedule[*subpart]
 }
 
 var _ job.VerifiableRunner = (*Runner)(nil)
@@ -81,7 +83,11 @@ func NewRunner(config RunnerConfig) (*Runner, error) {
 	otherKinds := slices.DeleteFunc(GetBuiltInKinds(), func(kind string) bool { return kind == DefaultKind })
 	r := &Runner{
 		config: config, kinds: append([]string{DefaultKind}, otherKinds...), estimator: durationEstimator{}, startTime: time.Now(),
-		process: sandbox.Process{Limits: scanLimits}, pieces: make(chan workmodel.Piece[*execution], 1),
+		schedule: workmodel.Schedule[*subpart]{CoreCount: min(max(config.CoreCount, 1), job.MaxCoreCount)},
+	}
+	r.processes = make([]sandbox.Process, r.schedule.GetWorkerCount())
+	for index := range r.processes {
+		r.processes[index].Limits = scanLimits
 	}
 	if err := ValidateCommands(config.Commands); err != nil {
 		return nil, err
@@ -92,31 +98,14 @@ func NewRunner(config RunnerConfig) (*Runner, error) {
 		}
 		r.kinds = append(r.kinds, command.Kind)
 	}
-	if err := r.process.Start(); err != nil {
+	if err := r.processes[0].Start(); err != nil {
 		return nil, fmt.Errorf("start the scan process: %w", err)
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	if config.Mode == ModeNative {
 		r.calibrateEstimator()
 	}
-	r.goroutine.Go(r.runPieces)
 	return r, nil
-}
-
-// calibrateEstimator scans a small generated frame with each built-in kind, so that admission starts from this
-// processor's speed. Without a sample, the defaults apply.
-func (r *Runner) calibrateEstimator() {
-	for _, kind := range GetBuiltInKinds() {
-		prepared, err := prepareCalibrationFrame(r.ctx, detectors[kind])
-		for attempt := 0; attempt < 2 && err == nil; attempt++ { // the first includes starting up
-			startTime := time.Now()
-			scan := &sandbox.Execution{Request: encodeRequest(kind, job.Part{}, workmodel.Defect{}), Input: prepared.Input}
-			_, _, err = r.process.Step(r.ctx, scan, len(prepared.Input), 1)
-			if err == nil && attempt > 0 {
-				r.estimator.recordSample(kind, prepared.Work, job.Part{}, time.Since(startTime), time.Now())
-			}
-		}
-	}
 }
 
 // GetKinds returns DefaultKind, by which drones compare their speeds, then the other built-in kinds and
@@ -128,7 +117,11 @@ func (r *Runner) GetKinds() []string { return r.kinds }
 func (r *Runner) Estimate(kind string, work job.Work, part job.Part) job.Estimate {
 	now := time.Now()
 	if r.config.Mode == ModeNative {
-		return r.estimator.estimateDuration(kind, work, part, now)
+		estimate := r.estimator.estimateDuration(kind, work, part, now)
+		if detectors[kind].isIncremental {
+			return estimate.Scale(r.getCostShare(work, part) / workmodel.GetPartShare(work, part))
+		}
+		return estimate
 	}
 	paced := r.config.Pace.GetTaskPace(kind).Estimate(work, part)
 	if r.estimator.hasSamples(kind) {
@@ -144,75 +137,96 @@ func (r *Runner) ResumeIdleWork() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.schedule.AllowsIdleWork = true
-	r.startIfIdle()
+	r.startPieces()
 }
 
 // IsStalled implements job.StallReporter.
-func (r *Runner) IsStalled() bool { return r.process.IsStalled() }
+func (r *Runner) IsStalled() bool {
+	for index := range r.processes {
+		if r.processes[index].IsStalled() {
+			return true
+		}
+	}
+	return false
+}
 
-// GetScanProcessID names the child process, whose use of the computer counts as the drone's.
-func (r *Runner) GetScanProcessID() int { return r.process.GetID() }
+// GetCoreCount implements job.Runner.
+func (r *Runner) GetCoreCount() int { return r.schedule.CoreCount }
 
-// Close stops all executions and the child process, and waits for them to end.
+// ListScanProcessIDs names the child processes, whose use of the computer counts as the drone's.
+func (r *Runner) ListScanProcessIDs() (processIDs []int) {
+	for index := range r.processes {
+		if processID := r.processes[index].GetID(); processID != 0 {
+			processIDs = append(processIDs, processID)
+		}
+	}
+	return processIDs
+}
+
+// Close stops all executions and the child processes, and waits for them to end.
 func (r *Runner) Close() {
-	r.cancel()
-	r.goroutine.Wait()
+	r.mutex.Lock()
+	r.cancel() // no further goroutine starts
+	r.mutex.Unlock()
+	r.goroutines.Wait()
+	for index := range r.processes {
+		r.processes[index].Close()
+	}
 }
 
 func (r *Runner) getNow() time.Duration { return time.Since(r.startTime) }
 
-func (r *Runner) runPieces() {
-	defer r.process.Close()
-	for {
-		select {
-		case piece := <-r.pieces:
-			for isFound := true; isFound && r.ctx.Err() == nil; {
-				piece.Execution.runPiece(piece)
-				r.mutex.Lock()
-				piece, isFound = r.schedule.StartPiece(r.getNow())
-				r.isOccupied = isFound
-				r.mutex.Unlock()
-			}
-		case <-r.ctx.Done():
+// runPieces runs piece, and then further ones as long as its core has work.
+func (r *Runner) runPieces(piece workmodel.Piece[*subpart]) {
+	for isFound := true; isFound && r.ctx.Err() == nil; {
+		isInterrupted := piece.Execution.runPiece(piece)
+		r.mutex.Lock()
+		if !isInterrupted {
+			r.schedule.EndPiece(piece.Execution)
+		}
+		piece, isFound = r.schedule.StartPiece(r.getNow())
+		r.startPiecesWithTimer(nil) // one that has waited for the same worker
+		r.mutex.Unlock()
+	}
+}
+
+// startPieces starts a piece on each idle core that has work. It runs on the event loop, with mutex held.
+func (r *Runner) startPieces() { r.startPiecesWithTimer(r.config.After) }
+
+func (r *Runner) startPiecesWithTimer(after func(time.Duration, func())) {
+	for r.ctx.Err() == nil {
+		switch piece, isFound := r.schedule.StartPiece(r.getNow()); {
+		case !isFound:
 			return
+		case r.config.Mode != ModePaced || after == nil || needsComputing(piece):
+			r.goroutines.Go(func() { r.runPieces(piece) })
+		default:
+			piece.Execution.hasTimedPiece = true
+			r.scheduleEnd(piece)
 		}
 	}
 }
 
-// startIfIdle starts the next piece unless one is running. It runs on the event loop, with mutex held.
-func (r *Runner) startIfIdle() {
-	if r.isOccupied {
-		return
-	}
-	piece, isFound := r.schedule.StartPiece(r.getNow())
-	r.isOccupied = isFound
-	switch {
-	case !isFound:
-	case r.config.Mode != ModePaced || r.config.After == nil || needsComputing(piece):
-		r.pieces <- piece
-	default:
-		r.timedPiece = &piece
-		r.scheduleEnd(&piece)
-	}
-}
-
-func (r *Runner) scheduleEnd(piece *workmodel.Piece[*execution]) {
+func (r *Runner) scheduleEnd(piece workmodel.Piece[*subpart]) {
 	r.config.After(piece.EndTime-r.getNow(), func() {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		switch {
-		case r.timedPiece != piece:
+		case !piece.Execution.hasTimedPiece:
 		case r.getNow() < piece.EndTime: // the timer counts from the start of a tick
 			r.scheduleEnd(piece)
 		default:
-			r.endTimedPiece()
+			r.endTimedPiece(piece.Execution)
+			r.startPieces()
 		}
 	})
 }
 
-func (r *Runner) endTimedPiece() {
-	r.timedPiece, r.isOccupied = nil, false
-	r.startIfIdle()
+func (r *Runner) endTimedPiece(s *subpart) {
+	if s.hasTimedPiece {
+		s.hasTimedPiece = false
+		r.schedule.EndPiece(s)
+	}
 }
 
 // occupyUntil returns at endTime or when ctx is canceled.

@@ -20,6 +20,8 @@ type testRunner struct {
 	*Runner
 	t      *testing.T
 	posted chan func()
+	// subpartCount is the job.Task.CoreCount of streamParts.
+	subpartCount int
 }
 
 type testExecution struct {
@@ -36,7 +38,7 @@ func newTestRunner(t *testing.T, config RunnerConfig) testRunner {
 	runner, err := NewRunner(config)
 	require.NoError(t, err)
 	t.Cleanup(runner.Close)
-	return testRunner{runner, t, posted}
+	return testRunner{Runner: runner, t: t, posted: posted}
 }
 
 func newTask(kind string, prepared Prepared) job.Task {
@@ -68,7 +70,7 @@ func (r testRunner) streamParts(kind string, prepared Prepared, partCount, shift
 	growing := bytes.Repeat([]byte{0xa5}, len(prepared.Input))
 	executions := make([]*testExecution, partCount)
 	for index := range executions {
-		executions[index] = r.startTask(job.Task{Kind: kind, Work: prepared.Work, Part: job.Part{Index: index, Count: partCount, Shift: shift}, Input: growing})
+		executions[index] = r.startTask(job.Task{Kind: kind, Work: prepared.Work, Part: job.Part{Index: index, Count: partCount, Shift: shift}, CoreCount: r.subpartCount, Input: growing})
 	}
 	availableBytes := 0
 	for chunk := range slices.Chunk(prepared.Input, len(growing)/23+1) {
@@ -206,10 +208,10 @@ func TestStopSuppressesCompletion(t *testing.T) {
 func TestScanThatKillsItsProcessFailsAlone(t *testing.T) {
 	runner := newTestRunner(t, RunnerConfig{Mode: ModePaced, Pace: workmodel.Pace{ComputeFactor: 1000}})
 	files := listTestFiles(t)
-	runner.process.Limits.StepTimeout = time.Nanosecond // the runner's goroutine is idle
+	runner.processes[0].Limits.StepTimeout = time.Nanosecond // the runner's goroutine is idle
 	_, err := runner.runTask(newTask(KindPerson, Prepared{Input: files["raw TIFF"]}))
 	require.ErrorIs(t, err, job.ErrExecutorDied)
-	runner.process.Limits = scanLimits
+	runner.processes[0].Limits = scanLimits
 	_, err = runner.runTask(newTask(KindHotspot, Prepared{Input: files["raw TIFF"]}))
 	require.NoError(t, err)
 }

@@ -19,7 +19,7 @@ import (
 func init() { sandbox.ServeIfChild("", serveRequest) }
 
 func encodeRequest(kind string, part job.Part, defect workmodel.Defect) []byte {
-	return appendDefect(appendPart(wire.Buffer(nil).Text(kind), part), defect)
+	return appendDefect(appendPart(wire.Buffer(nil).Text(kind), part).Size(part.SubpartIndex).Size(part.SubpartCount), defect)
 }
 
 func appendPart(buffer wire.Buffer, part job.Part) wire.Buffer {
@@ -32,7 +32,9 @@ func readPart(reader *wire.Reader) job.Part {
 
 func serveRequest(ctx context.Context, request, input []byte, wait sandbox.WaitFunc) ([]byte, error) {
 	reader := wire.NewReader(request)
-	return encodeReply(executePart(ctx, reader.Text(), readPart(reader), readDefect(reader), input, wait))
+	kind, part := reader.Text(), readPart(reader)
+	part.SubpartIndex, part.SubpartCount = reader.Size(), reader.Size()
+	return encodeReply(executePart(ctx, kind, part, readDefect(reader), input, wait))
 }
 
 func skipWait(int, float64) error { return nil }

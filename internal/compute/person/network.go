@@ -81,7 +81,7 @@ func (n *network) buildGraph(task Task) (graph *convnet.Graph, levels []pyramidL
 		image.HistoryRowCount, coarseImage.HistoryRowCount = historyRowCount, historyRowCount
 		coarseFeatures := graph.Convolve(coarseImage, n.trunk...)
 		output := graph.Convolve(graph.Join(features, graph.Convolve(coarseFeatures, n.context)), n.head...)
-		output.Require(task.getPartEdge(task.PartIndex, output.Width), task.getPartEdge(task.PartIndex+1, output.Width))
+		output.Require(task.getColumns(output.Width))
 		levels = append(levels, pyramidLevel{image, coarseImage, output})
 		image, features = coarseImage, coarseFeatures
 	}

@@ -59,6 +59,18 @@ func (p *Part) UnmarshalBinary(encoded []byte) error {
 	return err
 }
 
+// JoinSubparts takes every subpart of one part. Merge gives the same detections for its result as for the undivided part.
+func JoinSubparts(subparts []Part) (joined Part, _ error) {
+	for _, subpart := range subparts {
+		if subpart.header != subparts[0].header {
+			return Part{}, fmt.Errorf("subparts belong to different parts, with headers %+v and %+v", subparts[0].header, subpart.header)
+		}
+		joined = Part{subpart.header, append(joined.candidates, subpart.candidates...)}
+	}
+	joined.candidates = selectBestCandidates(joined.candidates)
+	return joined, nil
+}
+
 // Merge takes every part of one scan, in any order, and returns its detections, the most confident
 // first. The result does not depend on the number of parts.
 func Merge(parts []Part) ([]thermal.Detection, error) {

@@ -27,6 +27,8 @@ type Task struct {
 	PartIndex, PartCount int
 	// PartShift moves the edges between the parts to the right, by that share of the width. All parts need the same.
 	PartShift float64
+	// SubpartIndex selects one of SubpartCount equal strips of the part, which JoinSubparts combines. Zero means 1.
+	SubpartIndex, SubpartCount int
 	// BitFlips is zero outside the testbed.
 	BitFlips BitFlips
 }
@@ -34,6 +36,9 @@ type Task struct {
 func (t Task) validate() error {
 	if t.PartIndex < 0 || t.PartIndex >= t.PartCount || t.PartCount > MaxPartCount {
 		return fmt.Errorf("PartIndex %d and PartCount %d are out of range; the limit is %d parts", t.PartIndex, t.PartCount, MaxPartCount)
+	}
+	if t.SubpartIndex < 0 || t.SubpartIndex >= max(t.SubpartCount, 1) || t.SubpartCount > MaxPartCount {
+		return fmt.Errorf("SubpartIndex %d and SubpartCount %d are out of range; the limit is %d subparts", t.SubpartIndex, t.SubpartCount, MaxPartCount)
 	}
 	if !(math.Abs(t.PartShift)*float64(t.PartCount) < 1) {
 		return fmt.Errorf("PartShift %v moves an edge of %d parts out of the frame", t.PartShift, t.PartCount)
@@ -48,6 +53,13 @@ func (t Task) getPartEdge(index, width int) int {
 		edge = min(max(edge+int(t.PartShift*float64(width)), 0), width)
 	}
 	return edge
+}
+
+// getColumns returns the task's columns [start, end) in a map of that width.
+func (t Task) getColumns(width int) (start, end int) {
+	start, end = t.getPartEdge(t.PartIndex, width), t.getPartEdge(t.PartIndex+1, width)
+	count := max(t.SubpartCount, 1)
+	return start + (end-start)*t.SubpartIndex/count, start + (end-start)*(t.SubpartIndex+1)/count
 }
 
 // Scanner scans the rows of a frame as they arrive. It holds a few rows of each layer, whatever the

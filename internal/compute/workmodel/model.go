@@ -66,7 +66,7 @@ func scaleDuration(duration time.Duration, factor float64) time.Duration {
 type Pace struct {
 	// ComputeFactor is the speed relative to the reference drone's.
 	ComputeFactor float64
-	// CoreCount is how many pieces the drone may do at once, each at ComputeFactor. A Schedule does one.
+	// CoreCount is how many pieces the drone may do at once, each at ComputeFactor.
 	CoreCount int
 	// Spread is the sigma of a log-normal factor with mean 1 on each job's work.
 	Spread float64

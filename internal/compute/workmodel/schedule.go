@@ -8,85 +8,11 @@ import (
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 )
 
-const (
-	// BandRows is the least number of new rows that starts a piece.
-	BandRows = 16
-	// MaxOrdinaryPixelCount covers every thermal sensor.
-	MaxOrdinaryPixelCount = 2 << 20
-	// MaxPieceDuration is roughly how long an execution waits for one with a higher job.Task.Rank.
-	MaxPieceDuration = 25 * time.Millisecond
-	// maxIdlePieceDuration is MaxPieceDuration for job.IdleRank, whose work must not show in a job's latency.
-	maxIdlePieceDuration = 10 * time.Millisecond
-	// maxTimerDelay is how late the caller may ask for the next piece without idling the emulated processor.
-	maxTimerDelay = 5 * time.Millisecond
-)
-
-// Progress is the state of one execution. Its owner supplies every time from one monotonic clock.
-type Progress struct {
-	Task job.Task
-	// Estimate is the processor time that the drone expects. Duration is what an emulated processor takes.
-	Estimate, Duration time.Duration
-
-	arrivals     []arrival // those with rows that no piece has consumed
-	arrivedRows  int
-	consumedRows int
-	pieces       []audit.Piece
-}
-
-type arrival struct {
-	rowCount int
-	time     time.Duration
-}
-
-// SetArrivedRows records that the first rowCount rows are on the drone, and reports whether that permits more work.
-func (p *Progress) SetArrivedRows(rowCount int, now time.Duration) bool {
-	work := p.Task.Work
-	rowCount = min(rowCount, GetRowCount(work))
-	isWorthAPiece := work.IsStreamed && rowCount > LagRows && rowCount >= p.arrivedRows+BandRows
-	if rowCount <= p.arrivedRows || rowCount < GetRowCount(work) && !isWorthAPiece {
-		return false
-	}
-	p.arrivedRows, p.arrivals = rowCount, append(p.arrivals, arrival{rowCount, now})
-	return true
-}
-
-// GetRemaining estimates the processor time that the execution still needs. It is not below a
-// hundredth of the estimate, so that an unfinished execution never looks free.
-func (p *Progress) GetRemaining(now time.Duration) time.Duration {
-	remaining := scaleDuration(p.Estimate, 1-GetDoneShare(p.Task.Work, p.consumedRows))
-	if count := len(p.pieces); count > 0 {
-		last, previousRows := p.pieces[count-1], 0
-		if count > 1 {
-			previousRows = p.pieces[count-2].EndRow
-		}
-		share := GetDoneShare(p.Task.Work, last.EndRow) - GetDoneShare(p.Task.Work, previousRows)
-		remaining += max(last.StartedAt+scaleDuration(p.Estimate, share)-now, 0)
-	}
-	return max(remaining, p.Estimate/100)
-}
-
-// GetRecord returns the pieces that have ended by now. The clockID differs between the incarnations of a drone.
-func (p *Progress) GetRecord(clockID int64, now time.Duration) *audit.Work {
-	work, part := p.Task.Work, p.Task.Part
-	record := &audit.Work{
-		Columns: work.Columns, Rows: work.Rows, PartIndex: part.Index, PartCount: part.Count, PartShift: part.Shift,
-		ClockID: clockID, ClockUS: now.Microseconds(), Pieces: make([]audit.Piece, 0, len(p.pieces)),
-	}
-	for _, piece := range p.pieces {
-		switch last := len(record.Pieces) - 1; {
-		case piece.EndedAt > now:
-		case p.isIdleWork() && last >= 0 && record.Pieces[last].EndedAt == piece.StartedAt-now: // its pieces are short and many
-			record.Pieces[last].EndedAt, record.Pieces[last].EndRow = piece.EndedAt-now, piece.EndRow
-		default:
-			record.Pieces = append(record.Pieces, audit.Piece{ArrivedAt: piece.ArrivedAt - now, StartedAt: piece.StartedAt - now, EndedAt: piece.EndedAt - now, EndRow: piece.EndRow})
-		}
-	}
-	return record
-}
-
 // Piece is the next unit of work of a Schedule.
 type Piece[E any] struct {
 	Execution E
+	// Worker is the index of the process that has the execution's state. No two running pieces have the same.
+	Worker int
 	// EndRow is the number of input rows that the execution has consumed afterwards.
 	EndRow int
 	IsLast bool
@@ -94,17 +20,38 @@ type Piece[E any] struct {
 	EndTime time.Duration
 }
 
-// Schedule divides one processor between open executions. The zero value is empty.
+// core is the state of one core of a Schedule.
+type core[E any] struct {
+	running   E // zero if the core is idle
+	busyUntil time.Duration
+}
+
+// Schedule divides cores between open executions, each of which is one subpart and uses one core at a time. The zero
+// value is empty.
 type Schedule[E interface {
 	comparable
 	GetProgress() *Progress
 }] struct {
-	executions []E
-	busyUntil  time.Duration
-	// interrupted is the execution whose last piece was interrupted, if any.
-	interrupted E
+	// CoreCount is how many pieces may run at once. Zero means 1.
+	CoreCount int
 	// AllowsIdleWork lets the executions of job.IdleRank run. Adding one of another rank clears it.
 	AllowsIdleWork bool
+
+	executions []E
+	cores      []core[E]
+	// interrupted holds the executions whose last piece was interrupted.
+	interrupted []E
+	// usedWorkerCount workers have had a piece. testedWorker ran the latest scan of the known image.
+	usedWorkerCount, testedWorker int
+}
+
+// GetWorkerCount returns the bound of Piece.Worker. An execution stays with its worker, so one that shares it may wait
+// while a core is idle. There are thus enough for the executions that a drone opens, which are three on each core.
+func (s *Schedule[E]) GetWorkerCount() int {
+	if s.CoreCount <= 1 {
+		return 1
+	}
+	return 3 * s.CoreCount
 }
 
 // Add opens execution. It runs after those with a lower or equal job.Task.Rank.
@@ -117,65 +64,142 @@ func (s *Schedule[E]) Add(execution E) {
 	s.AllowsIdleWork = s.AllowsIdleWork && execution.GetProgress().isIdleWork()
 }
 
-// Remove closes execution, if it is open.
+// Remove closes execution, if it is open. Its running piece keeps its core until EndPiece.
 func (s *Schedule[E]) Remove(execution E) {
-	s.executions = slices.DeleteFunc(s.executions, func(other E) bool { return other == execution })
-	if s.interrupted == execution {
-		s.interrupted = *new(E)
-	}
+	s.executions, s.interrupted = removeElement(s.executions, execution), removeElement(s.interrupted, execution)
 }
 
-func (p *Progress) isIdleWork() bool { return p.Task.Rank == job.IdleRank }
+func removeElement[E comparable](elements []E, removed E) []E {
+	return slices.DeleteFunc(elements, func(other E) bool { return other == removed })
+}
 
 // NeedsLongDecoding reports whether the first piece of such work may far exceed its share of the time and take much memory.
 func NeedsLongDecoding(work job.Work) bool {
 	return !work.IsStreamed && (work.Columns == 0 || work.Columns*work.Rows > MaxOrdinaryPixelCount)
 }
 
-// findNext lets an interrupted execution run in place of any other long decoding, so that only one holds its memory.
+// findCore returns the core on which execution runs, or nil.
+func (s *Schedule[E]) findCore(execution E) *core[E] {
+	for index := range s.cores {
+		if s.cores[index].running == execution {
+			return &s.cores[index]
+		}
+	}
+	return nil
+}
+
+// countRunning returns the number of running pieces whose executions are selected.
+func (s *Schedule[E]) countRunning(isSelected func(*Progress) bool) (count int) {
+	for _, c := range s.cores {
+		if c.running != *new(E) && isSelected(c.running.GetProgress()) {
+			count++
+		}
+	}
+	return count
+}
+
+func (s *Schedule[E]) isWorkerBusy(worker int) bool {
+	return s.countRunning(func(p *Progress) bool { return p.hasWorker && p.worker == worker }) > 0
+}
+
+// findNext lets an interrupted execution run in place of a further long decoding, so that at most one for each core holds its memory.
 func (s *Schedule[E]) findNext() (next E, isFound bool) {
+	isBlocked := func(execution E) bool {
+		p := execution.GetProgress()
+		return p.hasWorker && s.isWorkerBusy(p.worker)
+	}
+	isLong := func(p *Progress) bool { return NeedsLongDecoding(p.Task.Work) }
 	for _, execution := range s.executions {
 		switch p := execution.GetProgress(); {
-		case p.consumedRows == p.arrivedRows, p.isIdleWork() && !s.AllowsIdleWork:
-		case NeedsLongDecoding(p.Task.Work) && s.interrupted != *new(E):
-			return s.interrupted, true
-		default:
+		case p.consumedRows == p.arrivedRows, p.isIdleWork() && !s.AllowsIdleWork, isBlocked(execution):
+		case !isLong(p), slices.Contains(s.interrupted, execution), len(s.interrupted)+s.countRunning(isLong) < len(s.cores):
 			return execution, true
+		case !isBlocked(s.interrupted[0]):
+			return s.interrupted[0], true
 		}
 	}
 	return next, false
 }
 
+// selectWorker returns the first idle worker with the fewest open executions. The scans of the known image go to
+// each used worker in turn, because each has its own memory.
+func (s *Schedule[E]) selectWorker(task *job.Task) (best int) {
+	if task.Kind == job.KnownScanKind {
+		s.testedWorker = (s.testedWorker + 1) % max(s.usedWorkerCount, 1)
+		if !s.isWorkerBusy(s.testedWorker) {
+			return s.testedWorker
+		}
+	}
+	openCounts := make([]int, min(s.usedWorkerCount+1, s.GetWorkerCount()))
+	for _, execution := range s.executions {
+		if p := execution.GetProgress(); p.hasWorker {
+			openCounts[p.worker]++
+		}
+	}
+	best = -1
+	for worker, count := range openCounts {
+		if (best < 0 || count < openCounts[best]) && !s.isWorkerBusy(worker) {
+			best = worker
+		}
+	}
+	return best
+}
+
+// EndPiece frees the core of the running piece of execution, if there is one.
+func (s *Schedule[E]) EndPiece(execution E) {
+	if c := s.findCore(execution); c != nil {
+		c.running = *new(E)
+	}
+}
+
 // Interrupt takes back the running piece of execution if another execution should run now, and reports whether it did.
 func (s *Schedule[E]) Interrupt(execution E) bool {
+	c, p := s.findCore(execution), execution.GetProgress()
+	c.running = *new(E)
 	if !slices.Contains(s.executions, execution) {
 		return true
 	}
-	p := execution.GetProgress()
 	endRow, earlier := p.consumedRows, p.pieces[:len(p.pieces)-1]
-	p.consumedRows, s.interrupted = 0, execution
+	p.consumedRows, s.interrupted = 0, append(s.interrupted, execution)
 	if len(earlier) > 0 {
 		p.consumedRows = earlier[len(earlier)-1].EndRow
 	}
 	if next, _ := s.findNext(); next == execution {
-		p.consumedRows, s.interrupted = endRow, *new(E)
+		p.consumedRows, s.interrupted, c.running = endRow, removeElement(s.interrupted, execution), execution
 		return false
 	}
 	p.pieces = earlier
 	return true
 }
 
-// StartPiece selects the next piece, if any execution can make progress. The caller has finished or
-// abandoned the previous piece.
+// findIdleCore returns the core that has been idle for longest, or nil.
+func (s *Schedule[E]) findIdleCore() (idle *core[E]) {
+	if s.cores == nil {
+		s.cores = make([]core[E], max(s.CoreCount, 1))
+	}
+	for index, c := range s.cores {
+		if c.running == *new(E) && (idle == nil || c.busyUntil < idle.busyUntil) {
+			idle = &s.cores[index]
+		}
+	}
+	return idle
+}
+
+// StartPiece selects the next piece, if a core is idle and any execution can make progress.
 func (s *Schedule[E]) StartPiece(now time.Duration) (piece Piece[E], isFound bool) {
+	c := s.findIdleCore()
+	if c == nil {
+		return piece, false
+	}
 	execution, isFound := s.findNext()
 	if !isFound {
 		return piece, false
 	}
-	if execution == s.interrupted {
-		s.interrupted = *new(E)
-	}
 	p := execution.GetProgress()
+	if !p.hasWorker && !p.IsCommand {
+		p.worker, p.hasWorker = s.selectWorker(&p.Task), true
+	}
+	s.interrupted, s.usedWorkerCount = removeElement(s.interrupted, execution), max(s.usedWorkerCount, p.worker+1)
 	work, endRow := p.Task.Work, p.arrivedRows
 	if work.Rows > 0 {
 		pieceDuration := MaxPieceDuration
@@ -188,9 +212,13 @@ func (s *Schedule[E]) StartPiece(now time.Duration) (piece Piece[E], isFound boo
 	for p.arrivals[0].rowCount < endRow {
 		p.arrivals = p.arrivals[1:]
 	}
-	startTime := max(min(s.busyUntil, now), now-maxTimerDelay, p.arrivals[0].time)
-	s.busyUntil = startTime + scaleDuration(p.Duration, GetDoneShare(work, endRow)) - scaleDuration(p.Duration, GetDoneShare(work, p.consumedRows))
+	freeAt := c.busyUntil
+	if len(p.pieces) > 0 {
+		freeAt = max(freeAt, p.pieces[len(p.pieces)-1].EndedAt)
+	}
+	startTime := max(min(freeAt, now), now-maxTimerDelay, p.arrivals[0].time)
+	c.running, c.busyUntil = execution, startTime+scaleDuration(p.Duration, GetDoneShare(work, endRow))-scaleDuration(p.Duration, GetDoneShare(work, p.consumedRows))
 	p.consumedRows = endRow
-	p.pieces = append(p.pieces, audit.Piece{ArrivedAt: p.arrivals[0].time, StartedAt: startTime, EndedAt: s.busyUntil, EndRow: endRow})
-	return Piece[E]{execution, endRow, endRow == GetRowCount(work), s.busyUntil}, true
+	p.pieces = append(p.pieces, audit.Piece{ArrivedAt: p.arrivals[0].time, StartedAt: startTime, EndedAt: c.busyUntil, EndRow: endRow})
+	return Piece[E]{execution, p.worker, endRow, endRow == GetRowCount(work), c.busyUntil}, true
 }

@@ -2,6 +2,8 @@ package workmodel
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -28,6 +30,7 @@ func runUntilIdle(schedule *Schedule[*testExecution], now, timerDelay time.Durat
 		if !isFound {
 			return now
 		}
+		schedule.EndPiece(piece.Execution)
 		now = piece.EndTime + timerDelay
 	}
 }
@@ -71,6 +74,7 @@ func TestLowerRankPreemptsAfterOnePiece(t *testing.T) {
 	require.Less(t, first.EndTime, 3*MaxPieceDuration)
 	urgent := addExecution(&schedule, job.ReferenceWork, 1)
 	urgent.SetArrivedRows(job.ReferenceWork.Rows, time.Millisecond)
+	schedule.EndPiece(first.Execution)
 	second, _ := schedule.StartPiece(first.EndTime)
 	require.Same(t, urgent, second.Execution)
 }
@@ -112,6 +116,79 @@ func TestLongDecodingYieldsToAScanButNotToAnotherDecoding(t *testing.T) {
 	require.True(t, schedule.Interrupt(first))
 	requireNext(standard)
 	schedule.Remove(standard)
+	schedule.EndPiece(standard)
 	require.Equal(t, expected.EndRow, requireNext(first).EndRow)
+	schedule.EndPiece(first)
 	requireNext(second)
+}
+
+func TestRandomOperationsKeepEveryCoreBusyAndEveryWorkerExclusive(t *testing.T) {
+	large := job.Work{Bytes: 100_000, Columns: 4096, Rows: 3072}
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		schedule := Schedule[*testExecution]{CoreCount: 1 + random.IntN(4)}
+		var open []*testExecution
+		var running []Piece[*testExecution]
+		workers := map[*testExecution]int{}
+		for range 300 {
+			switch operation := random.IntN(4); {
+			case operation == 0 && len(open) < 4*schedule.CoreCount:
+				work := []job.Work{job.ReferenceWork, job.ReferenceWork, large, {Bytes: 1000}}[random.IntN(4)]
+				execution := addExecution(&schedule, work, random.Int64N(5))
+				execution.IsCommand, open = work.Rows == 0, append(open, execution)
+			case operation == 1 && len(open) > 0:
+				open[random.IntN(len(open))].SetArrivedRows(random.IntN(2*large.Rows), 0)
+			case len(running) > 0:
+				index := random.IntN(len(running))
+				piece := running[index]
+				if piece.Execution.Task.Work == large && operation == 2 {
+					if !schedule.Interrupt(piece.Execution) {
+						break
+					}
+				} else if schedule.EndPiece(piece.Execution); piece.IsLast {
+					schedule.Remove(piece.Execution)
+					open = removeElement(open, piece.Execution)
+				}
+				running = slices.Delete(running, index, index+1)
+			}
+			for piece, isFound := schedule.StartPiece(0); isFound; piece, isFound = schedule.StartPiece(0) {
+				for _, other := range running {
+					require.NotSame(t, other.Execution, piece.Execution)
+					require.True(t, piece.Execution.IsCommand || other.Execution.IsCommand || other.Worker != piece.Worker)
+				}
+				if worker, hasRun := workers[piece.Execution]; hasRun {
+					require.Equal(t, worker, piece.Worker)
+				}
+				require.Less(t, piece.Worker, schedule.GetWorkerCount())
+				workers[piece.Execution], running = piece.Worker, append(running, piece)
+			}
+			require.LessOrEqual(t, len(running), schedule.CoreCount)
+			require.LessOrEqual(t, len(schedule.interrupted), schedule.CoreCount)
+			for _, execution := range open {
+				mayWait := execution.consumedRows == execution.arrivedRows || NeedsLongDecoding(execution.Task.Work) || execution.hasWorker && schedule.isWorkerBusy(execution.worker)
+				require.True(t, mayWait || len(running) == schedule.CoreCount, "seed %d leaves a core idle", seed)
+			}
+		}
+	}
+}
+
+func TestKnownScansVisitEveryUsedWorker(t *testing.T) {
+	schedule := Schedule[*testExecution]{CoreCount: 3}
+	runPieces := func(kind string, count int) (workers []int) {
+		var executions []*testExecution
+		for range count {
+			execution := addExecution(&schedule, job.ReferenceWork, 0)
+			execution.Task.Kind = kind
+			execution.SetArrivedRows(job.ReferenceWork.Rows, 0)
+			piece, _ := schedule.StartPiece(0)
+			executions, workers = append(executions, execution), append(workers, piece.Worker)
+		}
+		for _, execution := range executions {
+			schedule.EndPiece(execution)
+			schedule.Remove(execution)
+		}
+		return workers
+	}
+	require.Equal(t, []int{0, 1, 2}, runPieces("person", 3))
+	require.ElementsMatch(t, []int{0, 1, 2}, slices.Concat(runPieces(job.KnownScanKind, 1), runPieces(job.KnownScanKind, 1), runPieces(job.KnownScanKind, 1)))
 }

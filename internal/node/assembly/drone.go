@@ -76,16 +76,17 @@ func NewDrone(config Config, runner job.Runner) (*Drone, error) {
 	n.Router.ObserveReachable(n.attachments.HandleReachable)
 	n.reporter = telemetry.NewReporter(telemetry.ReporterConfig{
 		Environment: environment, Network: n.Router, Keyring: config.Keyring, Navigator: config.Navigator, GetLoad: n.getLoad,
-		GetHealth: newHealthSource(config),
+		GetHealth: newHealthSource(config, runner.GetCoreCount()),
 	})
 	return n, nil
 }
 
 // newHealthSource takes the battery's charge from the navigator, if that is an autopilot.
-func newHealthSource(config Config) func() telemetry.Health {
+func newHealthSource(config Config, coreCount int) func() telemetry.Health {
 	programVersion := version.Get()
 	return func() telemetry.Health {
 		health := telemetry.Health{BatteryPercent: telemetry.UnknownBattery, FreeStoreMiB: int(max(0, config.Store.GetFreeBytes()) >> 20), Version: programVersion}
+		health.CoreCount, health.IsFixed = coreCount, config.IsFixed
 		if vehicle, ok := config.Navigator.(interface{ GetBatteryPercent() int }); ok {
 			health.BatteryPercent = vehicle.GetBatteryPercent()
 		}

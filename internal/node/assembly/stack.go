@@ -32,6 +32,8 @@ type Config struct {
 	Navigator geo.Navigator
 	Store     store.Store
 	Tuning    Tuning
+	// IsFixed reports a drone whose position is configured, as on a mast or a parked truck.
+	IsFixed bool
 	// Merge combines the parts of a split job on a drone. Nil selects that of the built-in kinds.
 	Merge job.MergeFunc
 }

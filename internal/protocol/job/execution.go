@@ -3,6 +3,7 @@ package job
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -13,16 +14,19 @@ import (
 const (
 	// maxDetailRunes bounds the error text of a failed execution. It holds a command's quoted standard error.
 	maxDetailRunes = 2048
-	// maxOpenExecutions bounds the executions that wait for their inputs, and so their memory. One that
-	// outranks them, or has the first complete input, is opened nevertheless.
+	// maxOpenExecutions bounds the executions on each core that wait for their inputs, and so their memory. One that
+	// outranks them, or has a core's first complete input, is opened nevertheless.
 	maxOpenExecutions = 3
 )
 
 // computation is the state of a task's work on this drone.
 type computation struct {
-	rank        int64
-	whole, half Estimate // half is zero unless the job can be split
-	execution   *execution
+	rank int64
+	// undivided and half are the costs on one core. half is zero unless the job can be split.
+	undivided, half Estimate
+	maxCoreCount    int // countCoresPerJob at the time of the estimates
+	whole           demand
+	execution       *execution
 	split
 	restartCount int // of executions that a change of the division has discarded
 	crashState
@@ -35,6 +39,7 @@ type computation struct {
 type execution struct {
 	Execution
 	part      Part
+	coreCount int
 	startedAt time.Duration
 	input     []byte
 	isEarly   bool          // see isTryEarly
@@ -68,15 +73,15 @@ func (s *scheduler) handleInput(t *task, now time.Duration) {
 	t.tailWork = t.getAssignedWork().Total
 }
 
-// openExecutions starts tasks in the order of rank. One with a complete input fills every gap, so a second
-// stays closed. An arriving one opens even if it must wait, so that its standby begins its part in time.
-// At most one open execution is uninterruptible, because the predictions and hand-overs treat it as running.
+// openExecutions starts tasks in the order of rank. One with a complete input fills every gap of its cores, so further
+// ones stay closed. An arriving one opens even if it must wait, so that its standby begins its part in time.
+// Each core has at most one uninterruptible execution, because the predictions and hand-overs treat it as running.
 func (s *scheduler) openExecutions(now time.Duration) {
-	openCount, hasCompleteInput, isRenewing := 0, false, false
+	openCount, completeCount, isRenewing := 0, 0, false // an execution counts once for each of its cores
 	for _, t := range s.queue {
 		isComplete := t.copy.IsComplete()
 		if t.execution == nil {
-			if isComplete && hasCompleteInput || !isComplete && openCount >= maxOpenExecutions {
+			if isComplete && completeCount >= s.coreCount || !isComplete && openCount >= maxOpenExecutions*s.coreCount {
 				continue
 			}
 			part, isAssigned := s.selectPart(t, now)
@@ -87,9 +92,9 @@ func (s *scheduler) openExecutions(now time.Duration) {
 				s.crashes.clearRunning(t) // a crash while it waits is not its doing
 				continue
 			}
-			if t.isUninterruptible() && slices.ContainsFunc(s.open, (*task).runsFirst) {
+			if t.isUninterruptible() && s.countCores((*task).runsFirst) >= s.coreCount {
 				s.crashes.clearRunning(t)
-				hasCompleteInput = true // it keeps its turn
+				completeCount++ // it keeps its turn
 				continue
 			}
 			s.startExecution(t, part, now)
@@ -97,8 +102,21 @@ func (s *scheduler) openExecutions(now time.Duration) {
 		if t.execution == nil {
 			return // its marker is being synced
 		}
-		openCount, hasCompleteInput = openCount+1, hasCompleteInput || isComplete
+		openCount += t.execution.coreCount
+		if isComplete {
+			completeCount += t.execution.coreCount
+		}
 	}
+}
+
+// countCores adds up the cores of the open executions whose tasks are selected.
+func (d *taskTable) countCores(isSelected func(*task) bool) (count int) {
+	for _, t := range d.open {
+		if isSelected(t) {
+			count += t.execution.coreCount
+		}
+	}
+	return count
 }
 
 // canStart reports whether t has the lease and the input to begin, and would block no earlier job for too long.
@@ -109,7 +127,7 @@ func (s *scheduler) canStart(t *task, now time.Duration) bool {
 	if !t.copy.IsComplete() && t.whole.Tail == t.whole.Total {
 		return false
 	}
-	return !t.isUninterruptible() || t.whole.Total <= s.getSlack(now, 0, func(other *task) bool { return other.rank < t.rank })
+	return !t.isUninterruptible() || t.whole.Total <= s.getSlack(now, 0, func(other *task) bool { return other.rank < t.rank && (s.coreCount == 1 || !other.runsFirst()) })
 }
 
 func (s *scheduler) startExecution(t *task, part Part, now time.Duration) {
@@ -121,9 +139,14 @@ func (s *scheduler) startExecution(t *task, part Part, now time.Duration) {
 	}
 	input, availableBytes := t.copy.GetPrefix()
 	s.recordEvent(t, audit.Event{Kind: audit.Started, LeaseRemaining: t.startUntil - now})
-	started := &execution{part: part, startedAt: now, input: input, isEarly: s.isTryEarly(t)}
+	if s.coreCount > 1 {
+		s.updateEstimates(t)
+	}
+	left, right := part.GetBounds()
+	coreCount := t.estimateStrips(int(math.Round((right - left) * StripCount))).coreCount
+	started := &execution{part: part, coreCount: coreCount, startedAt: now, input: input, isEarly: s.isTryEarly(t)}
 	started.Execution = s.config.Runner.Start(
-		Task{JobID: t.copy.ID, Kind: t.kind, Work: t.work, Part: part, Input: input, AvailableBytes: availableBytes, Rank: t.rank},
+		Task{JobID: t.copy.ID, Kind: t.kind, Work: t.work, Part: part, CoreCount: coreCount, Input: input, AvailableBytes: availableBytes, Rank: t.rank},
 		func(output []byte, err error) { s.handleOutput(t, output, err) })
 	started.unbilled = started.GetRemaining()
 	t.execution, s.open = started, append(s.open, t)
@@ -138,10 +161,11 @@ func (s *scheduler) closeExecution(t *task, isCompleted bool) *execution {
 	if s.environment.Audit != nil {
 		s.recordEvent(t, audit.Event{Kind: audit.Stopped, Completed: isCompleted, Work: closed.GetRecord(), Part: closed.part.String()})
 	}
-	s.doneWork += closed.unbilled
+	doneWork := closed.unbilled
 	if !isCompleted {
-		s.doneWork -= closed.GetRemaining()
+		doneWork -= closed.GetRemaining()
 	}
+	s.doneWork += doneWork * time.Duration(closed.coreCount)
 	t.execution, s.open = nil, slices.DeleteFunc(slices.Clone(s.open), func(other *task) bool { return other == t })
 	s.requestUpdate()
 	return closed
@@ -220,13 +244,13 @@ func (s *scheduler) setResult(t *task, finished *result) {
 	t.role, t.result, t.split, t.input = roleFinished, finished, split{}, nil
 }
 
-// collectWork returns the processor time that executions have used since the last call.
+// collectWork returns the processor time that executions have used since the last call, as a mean over the cores.
 func (s *scheduler) collectWork() time.Duration {
 	work := s.doneWork
 	for _, t := range s.open {
 		remaining := t.execution.GetRemaining()
-		work, t.execution.unbilled = work+t.execution.unbilled-remaining, remaining
+		work, t.execution.unbilled = work+(t.execution.unbilled-remaining)*time.Duration(t.execution.coreCount), remaining
 	}
 	s.doneWork = 0
-	return max(0, work)
+	return max(0, work) / time.Duration(s.coreCount)
 }

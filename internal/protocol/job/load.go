@@ -24,7 +24,8 @@ const (
 	airtimeWeight = 0.3
 )
 
-// load is what a drone advertises in its beacons. Its times have a resolution of 5%.
+// load is what a drone advertises in its beacons. Its times have a resolution of 5%. Its queues are those of the core for
+// which a new job would wait longest.
 type load struct {
 	schedule                  // of the foreground jobs
 	urgentWork  time.Duration // what a new urgent job would wait for
@@ -32,7 +33,8 @@ type load struct {
 	allWork     time.Duration // including deferred jobs
 	slack       time.Duration // the work that may overtake every job
 	laterSlack  time.Duration // the work that may overtake the background jobs
-	speed       time.Duration // execution time of ReferenceWork
+	speed       time.Duration // execution time of ReferenceWork on one core
+	coreCount   int           // among which a new job may be divided
 	syncDelay   time.Duration
 	lag         time.Duration // sustained, of the event loop
 	uploadCount int           // inputs that are arriving
@@ -103,7 +105,7 @@ func (l *load) encode() []byte {
 		buffer = buffer.Byte(byte(share * 100))
 	}
 	buffer = buffer.Byte(byte(min(l.uploadCount, math.MaxUint8))).Byte(byte(10 * l.uploadPressure)).Byte(byte(math.Round(l.throttle / maxThrottle * math.MaxUint8)))
-	return buffer.Byte(encodeDuration(scaleDuration(time.Millisecond, l.stretch))).Size((min(l.freeBytes, MaxInputBytes+1<<20) + 1<<18 - 1) >> 18).Fixed64(l.kindsDigest)
+	return buffer.Byte(byte(l.coreCount)).Byte(encodeDuration(scaleDuration(time.Millisecond, l.stretch))).Size((min(l.freeBytes, MaxInputBytes+1<<20) + 1<<18 - 1) >> 18).Fixed64(l.kindsDigest)
 }
 
 func decodeLoad(status []byte) (l load, isValid bool) {
@@ -116,6 +118,7 @@ func decodeLoad(status []byte) (l load, isValid bool) {
 	}
 	l.uploadCount, l.uploadPressure = int(reader.Byte()), float64(reader.Byte())/10
 	l.throttle = float64(reader.Byte()) / math.MaxUint8 * maxThrottle
+	l.coreCount = int(reader.Byte())
 	l.stretch = max(1, float64(durationCodes[reader.Byte()])/float64(time.Millisecond))
 	l.freeBytes, l.kindsDigest = reader.Size()<<18, reader.Fixed64()
 	return l, reader.Err() == nil
@@ -141,7 +144,7 @@ func (l *load) getLagDelay(otherLag time.Duration) time.Duration {
 // pair as any other drone, so bids would not be worth their round trip.
 func (l *load) isLightlyLoaded() bool {
 	const maxProcessorUtilization, maxRadioUtilization = 0.6, 0.4
-	hasShortQueues := l.access.backlog <= l.access.airtime && l.mesh.backlog <= 2*l.access.airtime && l.work <= l.speed
+	hasShortQueues := l.access.backlog <= l.access.airtime && l.mesh.backlog <= 2*l.access.airtime && l.work*time.Duration(l.coreCount) <= l.speed
 	return hasShortQueues && l.freeBytes > 0 && l.shedShare == 0 && l.utilization < maxProcessorUtilization &&
 		max(l.mesh.utilization, l.access.utilization) < maxRadioUtilization
 }

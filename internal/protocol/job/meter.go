@@ -105,7 +105,7 @@ type loadMeter struct {
 	mesh, access         radioMeter
 	offers               offerMeter
 	uploadRate           uploadRateMeter
-	wasBusy              bool // at sampledAt
+	busyCoreCount        int // at sampledAt, of executions with a complete input
 	uploadPressure       float64
 	throttle             throttle
 }
@@ -113,11 +113,12 @@ type loadMeter struct {
 // publishLoad updates the averages with the processor time doneWork, and replaces the drone's status.
 func (m *loadMeter) publishLoad(now, doneWork time.Duration) {
 	decay := max(0, 1-float64(now-m.sampledAt)/float64(utilizationWindow))
-	if m.wasBusy {
-		m.stretch.addSample(now-m.sampledAt, doneWork)
-		doneWork = now - m.sampledAt // the processor was busy, however little it achieved
+	if m.busyCoreCount > 0 {
+		busyTime := (now - m.sampledAt) * time.Duration(m.busyCoreCount) / time.Duration(m.coreCount)
+		m.stretch.addSample(busyTime, doneWork)
+		doneWork = min(max(doneWork, busyTime), now-m.sampledAt) // the cores were busy, however little they achieved
 	}
-	m.wasBusy = slices.ContainsFunc(m.queue, func(t *task) bool { return t.execution != nil && t.copy.IsComplete() })
+	m.busyCoreCount = min(m.coreCount, m.countCores(func(t *task) bool { return t.copy.IsComplete() }))
 	uploadCount, meshPeer := m.countUploads(), mesh.NodeID(0)
 	throttleSum := m.throttle.level
 	for _, link := range m.network.GetDroneLinks() {
@@ -189,18 +190,22 @@ func (m *loadMeter) measureLoad(now time.Duration) load {
 		l.speed = m.config.Runner.Estimate(kinds[0], ReferenceWork, Part{}).Total
 	}
 	l.uploadCount, l.uploadPressure, l.throttle = m.countUploads(), m.uploadPressure, m.throttle.level
-	m.visitSchedule(now, func(t *task, release releaseTimes, work time.Duration) {
+	all, urgent, timed, foreground := m.newSchedules(), m.newSchedules(), m.newSchedules(), m.newSchedules()
+	m.visitSchedule(now, func(t *task, release releaseTimes, work demand) {
 		isFirst := t.hasUrgentRank() || t.runsFirst()
-		l.allWork += max(work, time.Millisecond) // an execution that overruns its estimate seems to have none left
+		all.addJob(releaseTimes{}, demand{Estimate{Total: max(work.Total, time.Millisecond)}, work.coreCount}) // an execution that overruns its estimate seems to have none left
 		if isFirst {
-			l.urgentWork += work
+			urgent.addJob(releaseTimes{}, work)
 		}
 		if isFirst || !t.isDeferred() {
-			l.timedWork += work
+			timed.addJob(releaseTimes{}, work)
 		}
 		if isFirst || !t.isDeferred() && t.dueAt-now < backgroundSlack {
-			l.addJob(release, work)
+			foreground.addJob(release, work)
 		}
 	})
+	l.coreCount = min(m.countCoresPerJob(), maxSubpartCount)
+	l.schedule, l.allWork = foreground.getAwaited(l.coreCount), all.getAwaited(l.coreCount).work
+	l.urgentWork, l.timedWork = urgent.getAwaited(l.coreCount).work, timed.getAwaited(l.coreCount).work
 	return l
 }

@@ -16,6 +16,11 @@ import (
 )
 
 // TestVersion1LedgerAndTombstonesAreMigrated checks what MigrateRecords does. This test checks that each start calls it in time.
+// idleRunner belongs to a drone that never ticks.
+type idleRunner struct{ job.Runner }
+
+func (idleRunner) GetCoreCount() int { return 1 }
+
 func TestStartOfANodeMigratesVersion1Records(t *testing.T) {
 	mission, err := identity.GenerateMission(1, identity.ListDevices(1, 1))
 	require.NoError(t, err)
@@ -43,7 +48,7 @@ func TestStartOfANodeMigratesVersion1Records(t *testing.T) {
 	require.ErrorIs(t, err, store.ErrNotFound)
 
 	config = buildConfig(mesh.DroneID(0), store.Operation{Key: tombstoneKey, Value: output})
-	_, err = assembly.NewDrone(config, nil)
+	_, err = assembly.NewDrone(config, idleRunner{})
 	require.NoError(t, err)
 	tombstone, err := config.Store.Get(migratedTombstoneKey)
 	require.NoError(t, err)

@@ -218,10 +218,10 @@ func (p *planner) predictStart(holder *load, release releaseTimes, work time.Dur
 	return holder.predictStart(release)
 }
 
-// predictExecution returns when drone would finish what takes estimate here, and its processor time there.
+// predictExecution returns when drone would finish what takes estimate here, and its time on each of its cores there.
 func (p *planner) predictExecution(drone *load, arrival *transferPlan, estimate Estimate) (finish, work time.Duration) {
 	speedRatio := float64(drone.speed+time.Millisecond) / float64(p.own.speed+time.Millisecond)
-	estimate = Estimate{scaleDuration(estimate.Total, speedRatio), scaleDuration(estimate.Tail, speedRatio)}
+	estimate = divideAmongCores(estimate.Scale(speedRatio), p.estimate.Scale(speedRatio), p.half.Scale(speedRatio), drone.coreCount).Estimate
 	firstRowsIn := arrival.finish - scaleDuration(arrival.airtime, 1-estimate.getLeadShare()) + 2*p.roundTrip // a lost chunk holds back the rows behind it
 	return p.predictStart(drone, getRelease(estimate, firstRowsIn, arrival.finish), estimate.Total) + estimate.Total, estimate.Total
 }

@@ -54,23 +54,6 @@ func (d *taskTable) exceedsBacklog(id ID, s *specification) bool {
 	return hasJob && (isLong || !s.isUrgent && freeBytesPerQueuedByte*deferredBytes > d.config.Custody.GetFreeBytes())
 }
 
-// schedule accumulates jobs in the order of their execution. Its times are relative to now.
-type schedule struct {
-	freeIn time.Duration // until the jobs are done, including waits for inputs
-	work   time.Duration
-}
-
-// addJob appends work whose input arrives as release describes.
-func (s *schedule) addJob(release releaseTimes, work time.Duration) {
-	s.freeIn = max(s.freeIn, s.predictStart(release)+work)
-	s.work += work
-}
-
-// predictStart returns the finish of a further job less its work. It uses the gaps in which earlier ones wait for input.
-func (s *schedule) predictStart(release releaseTimes) time.Duration {
-	return max(release.continuous, min(s.freeIn, release.first+s.work))
-}
-
 // releaseTimes says when an arriving input lets an execution work.
 type releaseTimes struct {
 	first      time.Duration // until its first piece can start
@@ -110,50 +93,50 @@ func (t *task) isBackground(now time.Duration) bool {
 func (t *task) runsFirst() bool { return t.execution != nil && t.isUninterruptible() }
 
 // visitSchedule calls visit for each task that has work on this drone, in the order of execution.
-func (d *taskTable) visitSchedule(now time.Duration, visit func(t *task, release releaseTimes, work time.Duration)) {
+func (d *taskTable) visitSchedule(now time.Duration, visit func(t *task, release releaseTimes, work demand)) {
 	visitTasks(d.open, d.queue, now, visit)
 }
 
 // visitTasks visits those of open that run first, and then the others of queue.
-func visitTasks(open, queue []*task, now time.Duration, visit func(t *task, release releaseTimes, work time.Duration)) {
+func visitTasks(open, queue []*task, now time.Duration, visit func(t *task, release releaseTimes, work demand)) {
 	for pass, tasks := range [][]*task{open, queue} {
 		for _, t := range tasks {
 			if t.runsFirst() != (pass == 0) || !t.isRunnable(now) {
 				continue
 			}
 			if remaining := t.getAssignedWork(); remaining.Total > 0 {
-				visit(t, t.getRelease(remaining, now), remaining.Total)
+				visit(t, t.getRelease(remaining.Estimate, now), remaining)
 			}
 		}
 	}
 }
 
 // getScheduleBefore returns the work that runs before subject's.
-func (d *taskTable) getScheduleBefore(subject *task, now time.Duration) (ahead schedule) {
+func (d *taskTable) getScheduleBefore(subject *task, now time.Duration) coreSchedules {
+	ahead := d.newSchedules()
 	if !subject.runsFirst() {
-		visitTasks(d.open, d.queue[:d.findRankIndex(subject.rank)], now, func(_ *task, release releaseTimes, work time.Duration) { ahead.addJob(release, work) })
+		visitTasks(d.open, d.queue[:d.findRankIndex(subject.rank)], now, func(_ *task, release releaseTimes, work demand) { ahead.addJob(release, work) })
 	}
 	return ahead
 }
 
 // predictFinish returns the time until work for subject would be done, after the jobs of s.
-func (s *schedule) predictFinish(subject *task, work Estimate, now time.Duration) time.Duration {
-	return max(time.Millisecond, s.predictStart(subject.getRelease(work, now))+work.Total)
+func (s coreSchedules) predictFinish(subject *task, work demand, now time.Duration) time.Duration {
+	release := subject.getRelease(work.Estimate, now)
+	return max(time.Millisecond, s.selectCores(release, work.coreCount).getLast().predictStart(release)+work.Total)
 }
 
 // predictFinish returns the time until this drone would finish work for subject, at subject's rank.
-func (d *taskTable) predictFinish(subject *task, work Estimate, now time.Duration) time.Duration {
-	ahead := d.getScheduleBefore(subject, now)
-	return ahead.predictFinish(subject, work, now)
+func (d *taskTable) predictFinish(subject *task, work demand, now time.Duration) time.Duration {
+	return d.getScheduleBefore(subject, now).predictFinish(subject, work, now)
 }
 
 // visitSlacks calls visit for each job with a deadline to meet. Its slack is the work that may overtake it
 // before it uses up its margin, or keptShare of its remaining time. It is negative if the job already has.
 func (d *taskTable) visitSlacks(now time.Duration, keptShare float64, visit func(t *task, slack time.Duration)) {
-	var all schedule
-	d.visitSchedule(now, func(t *task, release releaseTimes, work time.Duration) {
-		finish := all.predictStart(release) + work
-		all.addJob(release, work)
+	all := d.newSchedules()
+	d.visitSchedule(now, func(t *task, release releaseTimes, work demand) {
+		finish := all.addJob(release, work)
 		if !t.allowsLate {
 			visit(t, t.dueAt-now-finish-max(getDeadlineMargin(t.remaining), scaleDuration(t.dueAt-now, keptShare)))
 		}

@@ -50,7 +50,7 @@ func (o *ownOutputs) getMissingPart() Part {
 	if o.isEmpty() {
 		return Part{}
 	}
-	return Part{slices.IndexFunc(o.parts[:], func(output []byte) bool { return output == nil }), partCount, o.shift}
+	return Part{Index: slices.IndexFunc(o.parts[:], func(output []byte) bool { return output == nil }), Count: partCount, Shift: o.shift}
 }
 
 // provenance is what a task collects for the verification of its result.
@@ -309,6 +309,8 @@ func (v *verifier) startRepeat(scan *recentScan, rank int64) {
 // startCheck executes part of a job that has succeeded. done gets nil if that fails.
 func (v *verifier) startCheck(scan *recentScan, part Part, rank int64, done func(output []byte)) (started Execution) {
 	task := Task{JobID: scan.id.String(), Kind: scan.kind, Work: scan.work, Part: part, Input: scan.input, AvailableBytes: len(scan.input), Rank: rank}
+	s := specification{kind: scan.kind, work: scan.work}
+	task.CoreCount = divideAmongCores(v.estimateWork(&s, part), v.estimateWork(&s, Part{}), v.estimateHalf(&s), v.countCoresPerJob()).coreCount
 	started = v.runner.Start(task, func(output []byte, err error) {
 		if v.environment.Audit != nil {
 			v.environment.Record(audit.Event{Kind: audit.Repeated, Item: task.JobID, Work: started.GetRecord(), Part: part.String()})

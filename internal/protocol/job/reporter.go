@@ -1,7 +1,6 @@
 package job
 
 import (
-	"slices"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
@@ -32,14 +31,19 @@ func (r *reporter) canFinish(t *task) bool {
 	return t.isStored() || !r.isIsolated() && r.isSecondCopyExpected(t)
 }
 
-// isBlocked reports whether t is predicted to miss its deadline, and another job's uninterruptible execution on this
-// drone alone takes too long for it. If both of its drones say so, the requester offers the job to others.
+// isBlocked reports whether t is predicted to miss its deadline, and on each core of this drone, another job's uninterruptible
+// execution alone takes too long for it. If both of its drones say so, the requester offers the job to others.
 func (r *reporter) isBlocked(t *task, now time.Duration) bool {
 	if t.allowsLate || !t.isStored() || !t.isRunnable(now) || t.runsFirst() {
 		return false
 	}
-	index := slices.IndexFunc(r.open, (*task).runsFirst)
-	return index >= 0 && now+r.open[index].execution.GetRemaining()+t.whole.Total > t.dueAt && now+r.predictResult(t, now) > t.dueAt
+	blockedCount := 0
+	for _, other := range r.open {
+		if other.runsFirst() && now+other.execution.GetRemaining()+t.whole.Total > t.dueAt {
+			blockedCount++
+		}
+	}
+	return blockedCount >= r.coreCount && now+r.predictResult(t, now) > t.dueAt
 }
 
 // reportBlockage sends one report when t becomes blocked on its holder, because the next query may come too late.
@@ -77,7 +81,7 @@ func (r *reporter) predictResult(t *task, now time.Duration) time.Duration {
 	ready, _ := t.predictInput(now)
 	if t.role == roleHolder {
 		ahead := r.getScheduleBefore(t, now)
-		return max(ahead.predictFinish(t, t.getAssignedWork(), now), t.predictStandbyPart(&ahead, now), ready)
+		return max(ahead.predictFinish(t, t.getAssignedWork(), now), t.predictStandbyPart(ahead, now), ready)
 	}
 	return max(time.Millisecond, ready, t.holderFinishAt-now)
 }

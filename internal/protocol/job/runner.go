@@ -54,7 +54,11 @@ const StripCount = 8
 
 // Part selects one of Count vertical bands of an image. They are equal, except that Shift moves their inner
 // edges to the right by that many strips. Every part reads the whole input. A Count of 0 or 1 selects the whole job.
-type Part struct{ Index, Count, Shift int }
+type Part struct {
+	Index, Count, Shift int
+	// A Runner divides a part between its cores into SubpartCount equal bands. Zero means 1.
+	SubpartIndex, SubpartCount int
+}
 
 // GetBounds returns the left and the right edge of p as shares of the image's width.
 func (p Part) GetBounds() (left, right float64) {
@@ -64,11 +68,16 @@ func (p Part) GetBounds() (left, right float64) {
 		}
 		return float64(index)/float64(p.Count) + float64(p.Shift)/StripCount
 	}
-	return getEdge(p.Index), getEdge(p.Index + 1)
+	left, right = getEdge(p.Index), getEdge(p.Index+1)
+	if p.SubpartCount <= 1 {
+		return left, right
+	}
+	width := (right - left) / float64(p.SubpartCount)
+	return left + width*float64(p.SubpartIndex), left + width*float64(p.SubpartIndex+1)
 }
 
 // IsWhole reports whether an execution of p yields the job's output rather than a partial one.
-func (p Part) IsWhole() bool { return p.Count <= 1 }
+func (p Part) IsWhole() bool { return p.Count <= 1 && p.SubpartCount <= 1 }
 
 // Estimate is the expected cost of an execution.
 type Estimate struct {
@@ -78,7 +87,8 @@ type Estimate struct {
 	Tail time.Duration
 }
 
-func (e Estimate) scale(factor float64) Estimate {
+// Scale multiplies both times by factor.
+func (e Estimate) Scale(factor float64) Estimate {
 	return Estimate{scaleDuration(e.Total, factor), scaleDuration(e.Tail, factor)}
 }
 
@@ -89,11 +99,13 @@ type Task struct {
 	Kind  string
 	Work  Work
 	Part  Part
+	// CoreCount is the number of subparts into which the Runner divides Part. Zero means 1. The job's output does not depend on it.
+	CoreCount int
 	// Input has the length of the complete input. Its first AvailableBytes are final; the caller may
 	// still write the others.
 	Input          []byte
 	AvailableBytes int
-	// Rank orders the open executions: of those that can make progress, the one with the lowest Rank runs.
+	// Rank orders the open executions: of those that can make progress, those with the lowest Rank run.
 	Rank int64
 }
 
@@ -101,7 +113,7 @@ type Task struct {
 type Execution interface {
 	// Advance reports that the first availableBytes of the input are final. It is cheap enough to call for each packet.
 	Advance(availableBytes int)
-	// GetRemaining estimates the processor time that the execution still needs.
+	// GetRemaining estimates the processor time that the execution still needs on the busiest of its cores.
 	GetRemaining() time.Duration
 	// GetRecord returns the work done so far, for the audit log. It is nil unless compute is paced.
 	GetRecord() *audit.Work
@@ -109,13 +121,15 @@ type Execution interface {
 	Stop()
 }
 
-// Runner executes jobs on a drone. It does one piece of work at a time, but several executions may
-// be open, so that one that waits for input leaves the processor to the others. Its methods and
+// Runner executes jobs on a drone. Each core does one piece of work at a time, but more executions may
+// be open, so that one that waits for input leaves its cores to the others. Its methods and
 // callbacks run on the event loop.
 type Runner interface {
 	// GetKinds returns the job kinds that this drone offers. The drone advertises its speed for the first.
 	GetKinds() []string
-	// Estimate returns the expected cost of one part of a job.
+	// GetCoreCount returns how many pieces of work the drone does at once. It is constant, from 1 to MaxCoreCount.
+	GetCoreCount() int
+	// Estimate returns the expected cost of one part of a job on one core.
 	Estimate(kind string, work Work, part Part) Estimate
 	// Start begins an execution and does not block. Unless it is stopped first, done is called once,
 	// after the input is complete. An error other than ErrExecutorDied or ErrExecutorUnavailable fails the job with its text.

@@ -24,11 +24,12 @@ const (
 	rowTime       = executionTime / 400
 )
 
-// digestRunner hashes inputs. It gives each tick to the lowest rank that has input to work on, except
+// digestRunner hashes inputs. It gives each tick of each core to the lowest rank that has input to work on, except
 // that it never interrupts an input without rows.
 type digestRunner struct {
 	node           *harness.Node
 	kinds          []string // nil offers all three
+	coreCount      int      // zero means 1
 	speed          float64  // relative to the estimates; zero means 1
 	estimateFactor float64  // multiplies the estimates, and so the time of later executions; zero means 1
 	onPrepare      func()   // unless nil, is called before an execution takes its estimate
@@ -56,6 +57,8 @@ func (r *digestRunner) GetKinds() []string {
 	return []string{digestKind, failingKind, crashingKind}
 }
 
+func (r *digestRunner) GetCoreCount() int { return max(r.coreCount, 1) }
+
 func (r *digestRunner) Estimate(_ string, work Work, part Part) Estimate {
 	total := scaleDuration(cmp.Or(time.Duration(work.Rows)*rowTime, executionTime), cmp.Or(r.estimateFactor, 1))
 	if !part.IsWhole() {
@@ -73,6 +76,10 @@ func (r *digestRunner) Start(task Task, done func([]byte, error)) Execution {
 		r.onPrepare()
 	}
 	execution := &digestExecution{Task: task, runner: r, estimate: r.Estimate(task.Kind, task.Work, task.Part), done: done}
+	if task.CoreCount > 1 { // each further core adds a fifth of the whole job
+		halo, total := r.Estimate(task.Kind, task.Work, Part{}).Total/5, execution.estimate.Total
+		execution.estimate = execution.estimate.Scale(float64(halo+(total-halo)/time.Duration(task.CoreCount)) / float64(total))
+	}
 	execution.Advance(task.AvailableBytes)
 	r.executions = append(r.executions, execution)
 	r.onStart()
@@ -92,12 +99,14 @@ func (r *digestRunner) runSlice() {
 		return e.Rank
 	}
 	slices.SortStableFunc(r.executions, func(a, b *digestExecution) int { return cmp.Compare(getOrder(a), getOrder(b)) })
+	idleCount := r.GetCoreCount()
 	for _, e := range r.executions {
 		isComplete := len(e.consumed) == len(e.Input)
 		if !isComplete && e.doneWork >= scaleDuration(e.estimate.Total, float64(len(e.consumed))/float64(len(e.Input)))-e.estimate.Tail {
 			continue
 		}
-		e.doneWork += scaleDuration(mesh.TickInterval, cmp.Or(r.speed, 1))
+		coreCount := max(e.CoreCount, 1)
+		e.doneWork += scaleDuration(mesh.TickInterval, cmp.Or(r.speed, 1)*float64(min(coreCount, idleCount))/float64(coreCount))
 		if isComplete && e.doneWork >= e.estimate.Total {
 			e.Stop()
 			if r.getOutput != nil {
@@ -106,7 +115,9 @@ func (r *digestRunner) runSlice() {
 				e.done(e.getOutput())
 			}
 		}
-		return
+		if idleCount -= coreCount; idleCount <= 0 {
+			return
+		}
 	}
 }
 

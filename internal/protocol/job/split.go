@@ -73,16 +73,22 @@ func (d *taskTable) estimateHalf(s *specification) Estimate {
 // and faster one, every division would seem better than the one that is running.
 func (d *taskTable) updateEstimates(t *task) {
 	if t.half.Total > 0 {
-		t.whole, t.half = d.estimateWork(&t.specification, Part{}), d.estimateHalf(&t.specification)
+		d.setEstimates(t)
 	}
 }
 
+func (d *taskTable) setEstimates(t *task) {
+	t.undivided, t.half, t.maxCoreCount = d.estimateWork(&t.specification, Part{}), d.estimateHalf(&t.specification), d.countCoresPerJob()
+	t.whole = t.estimateStrips(StripCount)
+}
+
 // estimateStrips returns the cost of stripCount adjacent strips. Any part has the halo of a half.
-func (t *task) estimateStrips(stripCount int) Estimate {
-	if stripCount == StripCount {
-		return t.whole
+func (t *task) estimateStrips(stripCount int) demand {
+	work := t.undivided
+	if stripCount < StripCount {
+		work = work.Scale(float64(t.half.Total)/float64(work.Total) + float64(stripCount)/StripCount - 1.0/partCount)
 	}
-	return t.whole.scale(float64(t.half.Total)/float64(t.whole.Total) + float64(stripCount)/StripCount - 1.0/partCount)
+	return divideAmongCores(work, t.undivided, t.half, t.maxCoreCount)
 }
 
 // getOwedParts reports for each part whether this drone has to execute it under d.
@@ -95,7 +101,7 @@ func (t *task) getOwedParts(d division) (isOwed [partCount]bool) {
 }
 
 // estimateRemaining returns the work that this drone would still have under d. Other strips start from the beginning.
-func (t *task) estimateRemaining(d division) (work Estimate) {
+func (t *task) estimateRemaining(d division) (work demand) {
 	isOwed := t.getOwedParts(d)
 	for index, stripCount := range [partCount]int{StripCount - d.standbyStrips, d.standbyStrips} {
 		if !isOwed[index] {
@@ -103,15 +109,15 @@ func (t *task) estimateRemaining(d division) (work Estimate) {
 		}
 		part := t.estimateStrips(stripCount)
 		if t.execution != nil && t.execution.part.Index == index && d.standbyStrips == t.standbyStrips {
-			part.Total = t.execution.GetRemaining()
+			part.Total, part.coreCount = t.execution.GetRemaining(), t.execution.coreCount
 		}
-		work = Estimate{work.Total + part.Total, work.Tail + min(part.Tail, part.Total)}
+		work = demand{Estimate{work.Total + part.Total, work.Tail + min(part.Tail, part.Total)}, max(work.coreCount, part.coreCount)}
 	}
 	return work
 }
 
 // getAssignedWork returns the work that this drone is still expected to do for t.
-func (t *task) getAssignedWork() Estimate { return t.estimateRemaining(t.division) }
+func (t *task) getAssignedWork() demand { return t.estimateRemaining(t.division) }
 
 // getSoleDivision returns the cheapest division in which this drone executes everything. It keeps a part that is under way.
 func (t *task) getSoleDivision() division {
@@ -149,7 +155,7 @@ func (s *scheduler) selectPart(t *task, now time.Duration) (part Part, isAssigne
 		t.takesBoth, t.renewAt = true, now
 	}
 	isOwed := t.getOwedParts(t.division)
-	part = Part{holderPart, partCount, StripCount/partCount - t.standbyStrips}
+	part = Part{Index: holderPart, Count: partCount, Shift: StripCount/partCount - t.standbyStrips}
 	if isOwed[standbyPart] {
 		part.Index = standbyPart
 	}
@@ -165,7 +171,7 @@ func (s *scheduler) isPartExpected(t *task, now time.Duration) bool {
 
 // predictStandbyPart returns the time until the holder has the standby's part, from whichever drone is faster,
 // or zero if it awaits none.
-func (t *task) predictStandbyPart(ahead *schedule, now time.Duration) time.Duration {
+func (t *task) predictStandbyPart(ahead coreSchedules, now time.Duration) time.Duration {
 	if t.standbyStrips == 0 || t.takesBoth || t.outputs[standbyPart] != nil {
 		return 0
 	}
@@ -197,11 +203,11 @@ func (s *scheduler) mergeParts(t *task, now time.Duration) {
 
 func (s *scheduler) forbidSplit(t *task) {
 	s.setDivision(t, division{})
-	t.half = Estimate{}
+	t.half, t.whole = Estimate{}, demand{t.undivided, 1}
 }
 
 // predictDivision returns when this drone would finish under d, behind the jobs ahead, or zero without work.
-func (t *task) predictDivision(ahead *schedule, d division, now time.Duration) time.Duration {
+func (t *task) predictDivision(ahead coreSchedules, d division, now time.Duration) time.Duration {
 	work := t.estimateRemaining(d)
 	if work.Total == 0 {
 		return 0
@@ -219,15 +225,15 @@ func (s *scheduler) listFinishes(t *task, now time.Duration) (finishes []time.Du
 	maySplit := t.half.Total > 0 && t.crashCount == 0 &&
 		(t.standbyStrips > 0 || s.config.Tuning.Split == SplitAlways || isKnown && hasSpareTime(s.utilization, standby.utilization))
 	ahead := s.getScheduleBefore(t, now)
-	finishes = append(finishes, t.predictDivision(&ahead, t.getSoleDivision(), now))
+	finishes = append(finishes, t.predictDivision(ahead, t.getSoleDivision(), now))
 	for stripCount := 1; maySplit && stripCount < StripCount; stripCount++ {
-		finishes = append(finishes, t.predictDivision(&ahead, division{standbyStrips: stripCount}, now))
+		finishes = append(finishes, t.predictDivision(ahead, division{standbyStrips: stripCount}, now))
 	}
 	return finishes
 }
 
 // chooseDivision returns the standby's division with the earliest result. ahead is the work that runs before t's.
-func (s *scheduler) chooseDivision(t *task, renewal *leaseEntry, ahead *schedule, now time.Duration) (best division) {
+func (s *scheduler) chooseDivision(t *task, renewal *leaseEntry, ahead coreSchedules, now time.Duration) (best division) {
 	finishes := renewal.finishes
 	switch {
 	case len(finishes) == 0:
@@ -242,7 +248,7 @@ func (s *scheduler) chooseDivision(t *task, renewal *leaseEntry, ahead *schedule
 		option := division{standbyStrips: stripCount}
 		cost := max(holderFinish, t.predictDivision(ahead, option, now)+link.RoundTrip/2)
 		if stripCount > 0 {
-			cost += sharingCost + scaleDuration(min(max(0, finishes[0]-t.whole.Total), ahead.work), haloDelayShare)
+			cost += sharingCost + scaleDuration(min(max(0, finishes[0]-t.whole.Total), ahead.getAwaited(t.whole.coreCount).work), haloDelayShare)
 		}
 		if t.isAnswered && stripCount != t.standbyStrips {
 			cost += changeCost
@@ -269,8 +275,8 @@ func (s *scheduler) divideWork(t *task, renewal *leaseEntry, now time.Duration) 
 		s.assignRank(t, now) // behind the jobs that cannot afford to wait for it
 	}
 	ahead := s.getScheduleBefore(t, now)
-	s.setDivision(t, s.chooseDivision(t, renewal, &ahead, now))
-	return t.predictDivision(&ahead, t.division, now)
+	s.setDivision(t, s.chooseDivision(t, renewal, ahead, now))
+	return t.predictDivision(ahead, t.division, now)
 }
 
 // canHelp reports whether a standby may take work. Moving a background job between two long queues would finish nothing sooner.
@@ -281,7 +287,8 @@ func (s *scheduler) canHelp(t *task, renewal *leaseEntry, now time.Duration) boo
 	isMovable := !t.isBackground(now+renewal.finish) || t.standbyStrips > 0 || renewal.crashCount > 0
 	var ownWork time.Duration
 	for index := 0; !isMovable && ownWork < maxIdleWork && index < len(s.queue); index++ {
-		ownWork += s.queue[index].getAssignedWork().Total
+		work := s.queue[index].getAssignedWork()
+		ownWork += work.Total * time.Duration(work.coreCount) / time.Duration(s.coreCount)
 	}
 	return ownWork < maxIdleWork && s.canExecute(t) && (!s.isKindFailing(t.kind) || renewal.crashCount > 0) && s.config.Custody.GetFreeBytes() > 0
 }

@@ -116,7 +116,8 @@ type taskTable struct {
 	contacts ordered.Map[mesh.NodeID, contact] // by requester
 	stallState
 	kindState
-	// utilization is the recent share of time that the drone spent executing jobs.
+	coreCount int // of the Runner
+	// utilization is the recent share of time that the drone's cores spent executing jobs.
 	utilization float64
 	stretch     stretchMeter
 	queue       []*task // the unfinished tasks in ascending rank; a change replaces the slice, so iteration is safe

@@ -56,6 +56,7 @@ type Worker struct {
 // NewWorker registers a Worker with the network and with custody.
 func NewWorker(config WorkerConfig) *Worker {
 	table := &taskTable{port: port{environment: config.Environment, network: config.Network, transfers: config.Transfers}, config: config, self: config.Environment.Self.ID}
+	table.coreCount = config.Runner.GetCoreCount()
 	w := &Worker{
 		taskTable: table, bidder: &bidder{loadMeter: &loadMeter{taskTable: table}}, reporter: &reporter{table},
 		tombstones: tombstones{store: config.Store, capacityBytes: maxTombstoneBytes},
@@ -163,7 +164,8 @@ func (w *Worker) getOrCreateTask(c *custody.Copy) *task {
 	}
 	now := w.getNow()
 	t := &task{id: h.id, specification: h.specification, copy: c, createdAt: now, dueAt: now + h.remaining, plannedStorage: h.ready, plannedPartner: c.GetPartner()}
-	t.whole, t.half, t.retryAt = w.estimateWork(&t.specification, Part{}), w.estimateHalf(&t.specification), now
+	w.setEstimates(t)
+	t.retryAt = now
 	t.scheduleReport(now, idleReportDelay)
 	t.crashCount = w.scheduler.crashes.takeCount(t.id)
 	if t.crashCount > 0 {

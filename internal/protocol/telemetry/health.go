@@ -21,6 +21,8 @@ const (
 type Health struct {
 	BatteryPercent int
 	FreeStoreMiB   int
+	CoreCount      int    // for jobs
+	IsFixed        bool   // on a mast or a parked truck
 	Version        string // of the program; empty until a report has carried it
 }
 

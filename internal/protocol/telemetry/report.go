@@ -178,7 +178,7 @@ func (r *Report) appendTo(buffer wire.Buffer) wire.Buffer {
 	buffer = buffer.Bool(r.Fix.Valid).Point(r.Fix.Position, 1).Point(r.Fix.Velocity, 1).Size(int(r.ReachM))
 	buffer = buffer.Size(int(math.Round(r.Load.Utilization * 100))).Size(r.Load.HeldJobCount).Size(r.Load.HeldMessageCount).
 		Uint(r.Load.AcknowledgedCount).Bool(r.Load.IsDraining)
-	buffer = appendFaults(buffer.Int(int64(r.Health.BatteryPercent)).Size(r.Health.FreeStoreMiB).Text(r.Health.Version), r.Faults)
+	buffer = appendFaults(buffer.Int(int64(r.Health.BatteryPercent)).Size(r.Health.FreeStoreMiB).Size(r.Health.CoreCount).Bool(r.Health.IsFixed).Text(r.Health.Version), r.Faults)
 	buffer = r.Jobs.appendTo(buffer).Size(len(r.Links))
 	for _, link := range r.Links {
 		buffer = buffer.Node(link.Neighbor).Size(int(link.Lifetime / time.Second))
@@ -202,7 +202,7 @@ func (r *Report) appendTo(buffer wire.Buffer) wire.Buffer {
 func readReport(reader *wire.Reader) *Report {
 	r := &Report{Fix: geo.Fix{Valid: reader.Bool(), Position: reader.Point(1), Velocity: reader.Point(1)}, ReachM: float64(reader.Size())}
 	r.Load = Load{float64(reader.Count(100)) / 100, reader.Size(), reader.Size(), reader.Uint(), reader.Bool()}
-	r.Health, r.Faults = Health{int(reader.Int()), reader.Size(), reader.Text()}, readFaults(reader)
+	r.Health, r.Faults = Health{int(reader.Int()), reader.Size(), reader.Size(), reader.Bool(), reader.Text()}, readFaults(reader)
 	r.Jobs = readJobTotals(reader)
 	for range reader.Count(maxReportedLinks) {
 		r.Links = append(r.Links, Link{reader.Node(), time.Duration(reader.Size()) * time.Second})

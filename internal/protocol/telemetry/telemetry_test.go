@@ -228,7 +228,7 @@ func (f *fixture) getRescuer() HandheldState {
 func TestHealthAndFaultsOfEveryNodeReachTheCommandPostAndEnd(t *testing.T) {
 	f := newFixture(t, 2, Tuning{AlwaysOn: true})
 	f.Connect(rescuerID, mesh.DroneID(0))
-	f.health = Health{BatteryPercent: UnknownBattery, FreeStoreMiB: 900, Version: "v1.2.3"}
+	f.health = Health{BatteryPercent: UnknownBattery, FreeStoreMiB: 900, CoreCount: 63, IsFixed: true, Version: "v1.2.3"}
 	f.drones[1].Environment.SetFault("autopilot", strings.Repeat("é", 200))
 	f.rescuer.node.Environment.SetFault("disk", "EIO")
 	f.Run(14 * time.Second)

@@ -43,13 +43,12 @@ type runner struct {
 	pace     workmodel.Pace
 	faults   *gray.Drone
 	scans    *scans
-	schedule workmodel.Schedule[*execution]
-	running  *workmodel.Piece[*execution]
+	schedule workmodel.Schedule[subpart]
 }
 
 func newRunner(drone *machine, pace workmodel.Pace) *runner {
 	scans := drone.shard.swarm.scans
-	return &runner{checks: scans.checks, process: drone.process, random: drone.random, pace: pace, faults: drone.grayFaults, scans: scans}
+	return &runner{checks: scans.checks, process: drone.process, random: drone.random, pace: pace, faults: drone.grayFaults, scans: scans, schedule: workmodel.Schedule[subpart]{CoreCount: pace.CoreCount}}
 }
 
 var _ job.VerifiableRunner = (*runner)(nil)
@@ -58,16 +57,27 @@ func (r *runner) GetBuildID() uint64 { return 1 }
 
 func (r *runner) ResumeIdleWork() {
 	r.schedule.AllowsIdleWork = true
-	r.startPiece()
+	r.startPieces()
 }
 
 type execution struct {
-	runner     *runner
-	progress   workmodel.Progress
-	rowCounter executor.RowCounter
-	defect     workmodel.Defect
-	done       func([]byte, error)
+	runner        *runner
+	task          job.Task
+	subparts      workmodel.Subparts
+	finishedCount int // of subparts
+	isStopped     bool
+	rowCounter    executor.RowCounter
+	defect        workmodel.Defect
+	done          func([]byte, error)
 }
+
+// subpart is the unit of the runner's schedule.
+type subpart struct {
+	execution *execution
+	progress  *workmodel.Progress
+}
+
+func (s subpart) GetProgress() *workmodel.Progress { return s.progress }
 
 func (r *runner) GetKinds() []string { return []string{r.scans.kind} }
 
@@ -75,64 +85,66 @@ func (r *runner) Estimate(_ string, work job.Work, part job.Part) job.Estimate {
 	return r.pace.Estimate(work, part)
 }
 
+func (r *runner) GetCoreCount() int { return max(r.pace.CoreCount, 1) }
+
 func (r *runner) Start(task job.Task, done func([]byte, error)) job.Execution {
-	defect, pace := r.faults.DrawDefect(), r.pace.GetTaskPace(task.Kind)
-	started := &execution{runner: r, defect: defect, done: done, progress: workmodel.Progress{
-		Task: task, Estimate: pace.Estimate(task.Work, task.Part).Total, Duration: defect.ScaleDuration(pace.GetDuration(task.JobID, task.Work, task.Part)),
-	}}
-	r.schedule.Add(started)
+	pace := r.pace.GetTaskPace(task.Kind)
+	started := &execution{runner: r, task: task, defect: r.faults.DrawDefect(), done: done, subparts: workmodel.DivideTask(task)}
+	for _, progress := range started.subparts {
+		progress.Estimate = pace.Estimate(task.Work, progress.Task.Part).Total
+		progress.Duration = started.defect.ScaleDuration(pace.GetDuration(task.JobID, task.Work, progress.Task.Part))
+		r.schedule.Add(subpart{started, progress})
+	}
 	started.Advance(task.AvailableBytes)
 	return started
 }
 
-// startPiece occupies the processor if it is idle and any execution can make progress.
-func (r *runner) startPiece() {
-	if r.running != nil {
-		return
-	}
-	piece, isFound := r.schedule.StartPiece(r.process.GetTrueTime())
-	if !isFound {
-		return
-	}
-	r.running = &piece
-	r.process.After(max(piece.EndTime-r.process.GetTrueTime(), 0), func() {
-		if r.running != &piece {
+// startPieces occupies each idle core for which an execution can make progress.
+func (r *runner) startPieces() {
+	for {
+		piece, isFound := r.schedule.StartPiece(r.process.GetTrueTime())
+		if !isFound {
 			return
 		}
-		r.running = nil
-		if piece.IsLast {
-			piece.Execution.finishExecution()
-		}
-		r.startPiece()
-	})
+		r.process.After(max(piece.EndTime-r.process.GetTrueTime(), 0), func() { r.endPiece(piece) })
+	}
 }
 
-func (e *execution) finishExecution() {
-	e.runner.schedule.Remove(e)
-	e.done(e.runner.scans.execute(e.progress.Task, e.defect, e.runner.random))
+func (r *runner) endPiece(piece workmodel.Piece[subpart]) {
+	e := piece.Execution.execution
+	if e.isStopped {
+		return
+	}
+	r.schedule.EndPiece(piece.Execution)
+	if piece.IsLast {
+		r.schedule.Remove(piece.Execution)
+		e.finishedCount++
+	}
+	if e.finishedCount == len(e.subparts) {
+		e.done(r.scans.execute(e.task, e.defect, r.random))
+	}
+	r.startPieces()
 }
-
-func (e *execution) GetProgress() *workmodel.Progress { return &e.progress }
 
 func (e *execution) Advance(availableBytes int) {
-	if e.progress.SetArrivedRows(e.runner.scans.countRows(&e.rowCounter, &e.progress.Task, availableBytes), e.runner.process.GetTrueTime()) {
-		e.runner.startPiece()
+	if e.subparts.SetArrivedRows(e.runner.scans.countRows(&e.rowCounter, &e.task, availableBytes), e.runner.process.GetTrueTime()) {
+		e.runner.startPieces()
 	}
 }
 
 func (e *execution) GetRemaining() time.Duration {
-	return e.progress.GetRemaining(e.runner.process.GetTrueTime())
+	return e.subparts.GetRemaining(e.runner.process.GetTrueTime())
 }
 
 func (e *execution) GetRecord() *audit.Work {
-	return e.progress.GetRecord(0, e.runner.process.GetTrueTime())
+	return e.subparts.GetRecord(0, e.runner.process.GetTrueTime())
 }
 
 func (e *execution) Stop() {
-	r := e.runner
-	r.schedule.Remove(e)
-	if r.running != nil && r.running.Execution == e {
-		r.running = nil
-		r.startPiece()
+	e.isStopped = true
+	for _, progress := range e.subparts {
+		e.runner.schedule.Remove(subpart{e, progress})
+		e.runner.schedule.EndPiece(subpart{e, progress})
 	}
+	e.runner.startPieces()
 }

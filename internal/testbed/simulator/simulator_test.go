@@ -108,3 +108,14 @@ func TestScenarioDoesNotDependOnWorkerCount(t *testing.T) {
 	_, err = runScenario(1, directory)
 	require.ErrorContains(t, err, "already holds a run")
 }
+
+// The checker also requires that no drone works on more pieces at once than it has cores.
+func TestDronesWithSeveralCoresKeepThePromisesThroughEveryEvent(t *testing.T) {
+	t.Parallel()
+	parsed, err := scenario.Parse(strings.Replace(everyEventScenario, "[{name: fleet, count: 20, pattern: patrol, speed_mps: [12, 22]}]",
+		"[{name: fleet, count: 18, compute_factor: 0.1, cores: 3}, {name: trucks, count: 2, speed_mps: [0, 0], cores: 64}]", 1))
+	require.NoError(t, err)
+	result, err := RunScenario(t.Context(), Config{Scenario: parsed, WorkerCount: 1}, "", func(time.Duration) {})
+	require.NoError(t, err)
+	require.Empty(t, result.Violations)
+}

@@ -21,6 +21,8 @@ interface Drone {
   handheld_count: number;
   battery_percent?: number;
   free_store_mib: number;
+  core_count: number;
+  is_fixed?: boolean;
   version: string;
   faults?: string;
 }

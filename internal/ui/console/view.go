@@ -66,6 +66,8 @@ type droneView struct {
 	HandheldCount    int        `json:"handheld_count"`
 	BatteryPercent   *int       `json:"battery_percent,omitempty"`
 	FreeStoreMiB     int        `json:"free_store_mib"`
+	CoreCount        int        `json:"core_count"`
+	IsFixed          bool       `json:"is_fixed,omitempty"`
 	Version          string     `json:"version"`
 	Faults           string     `json:"faults,omitempty"`
 }
@@ -114,6 +116,7 @@ func buildMapView(picture telemetry.Picture, roster *roster.Roster) *mapView {
 			ID: drone.ID, Velocity: fold.RoundPoint(drone.Fix.Velocity), AgeS: roundTo(drone.Age.Seconds(), 0.1), State: a.states[index],
 			Utilization: drone.Load.Utilization, HeldJobCount: drone.Load.HeldJobCount, HeldMessageCount: drone.Load.HeldMessageCount,
 			HandheldCount: len(drone.Handhelds), FreeStoreMiB: drone.Health.FreeStoreMiB, Version: drone.Health.Version, Faults: formatFaults(drone.Faults),
+			CoreCount: drone.Health.CoreCount, IsFixed: drone.Health.IsFixed,
 		}
 		if drone.Health.BatteryPercent != telemetry.UnknownBattery {
 			described.BatteryPercent = &drone.Health.BatteryPercent

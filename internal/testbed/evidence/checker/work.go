@@ -46,15 +46,17 @@ func (c *checker) checkWork() {
 			if entry.Kind != audit.Stopped && entry.Kind != audit.Repeated || entry.Work == nil {
 				continue
 			}
-			if c.checkPieces(record, entry) && entry.Completed {
-				paidParts = append(paidParts, getPart(entry.Work))
-			}
 			key, clock := processor{entry.Drone, entry.Work.ClockID}, time.Duration(entry.Work.ClockUS)*time.Microsecond
 			if _, isKnown := occupancies[key]; !isKnown {
 				occupancies[key], processors = nil, append(processors, key)
 			}
-			for _, piece := range entry.Work.Pieces {
-				occupancies[key] = append(occupancies[key], occupancy{clock + piece.StartedAt, clock + piece.EndedAt, record.ID})
+			for _, subpart := range append([]*audit.Work{entry.Work}, entry.Work.OtherSubparts...) {
+				if c.checkPieces(record, entry, subpart) && entry.Completed {
+					paidParts = append(paidParts, getPart(subpart))
+				}
+				for _, piece := range subpart.Pieces {
+					occupancies[key] = append(occupancies[key], occupancy{clock + piece.StartedAt, clock + piece.EndedAt, record.ID})
+				}
 			}
 		}
 		outcome, paidShare := record.GetOutcome(), measureCoverage(paidParts)
@@ -77,7 +79,7 @@ func (c *checker) checkWork() {
 }
 
 func getPart(work *audit.Work) job.Part {
-	return job.Part{Index: work.PartIndex, Count: work.PartCount, Shift: work.PartShift}
+	return job.Part{Index: work.PartIndex, Count: work.PartCount, Shift: work.PartShift, SubpartIndex: work.SubpartIndex, SubpartCount: work.SubpartCount}
 }
 
 // measureCoverage returns the share of an image's width that lies in any of parts.
@@ -105,9 +107,8 @@ func (c *checker) isEvidenceLost(record *history.Job) bool {
 	return false
 }
 
-// checkPieces compares one execution with the work model, and reports whether it consumed every row.
-func (c *checker) checkPieces(record *history.Job, entry history.AuditRecord) (isComplete bool) {
-	recorded := entry.Work
+// checkPieces compares one subpart of the execution of entry with the work model, and reports whether it consumed every row.
+func (c *checker) checkPieces(record *history.Job, entry history.AuditRecord, recorded *audit.Work) (isComplete bool) {
 	work := job.Work{Bytes: record.Submitted.SizeBytes, Columns: recorded.Columns, Rows: recorded.Rows}
 	duration := c.Paced.GetPace(entry.Drone).GetDuration(record.ID, work, getPart(recorded))
 	// The handheld's history, not the drone, bounds when a row can have arrived.

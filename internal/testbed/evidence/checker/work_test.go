@@ -35,6 +35,7 @@ func (r *run) addPacedExecution(t *testing.T, drone mesh.NodeID, submitted histo
 			if !isFound {
 				break
 			}
+			schedule.EndPiece(execution)
 			now = piece.EndTime
 		}
 	}

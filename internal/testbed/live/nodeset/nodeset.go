@@ -79,10 +79,11 @@ func (s *Set) NewNodeConfig(id mesh.NodeID, keyring *identity.Keyring, nodeStore
 	}
 }
 
-// AddDrone starts a drone and the runner of its jobs. It sets Post, After and Pace of runnerConfig.
+// AddDrone starts a drone and the runner of its jobs. It sets Post, After, Pace and CoreCount of runnerConfig.
 func (s *Set) AddDrone(config assembly.Config, runnerConfig executor.RunnerConfig) (*assembly.Drone, *executor.Runner, error) {
 	id, loop := config.Environment.Self.ID, s.config.Loop
 	runnerConfig.Post, runnerConfig.After, runnerConfig.Pace = loop.Post, loop.After, s.config.Emulator.Model.Scenario.GetPace(id)
+	runnerConfig.CoreCount = runnerConfig.Pace.CoreCount
 	runner, err := executor.NewRunner(runnerConfig)
 	if err != nil {
 		return nil, nil, err

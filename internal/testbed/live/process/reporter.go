@@ -78,7 +78,9 @@ func (p *process) sendStatus(isFinal bool) {
 		}
 		p.stopOnError(measureUsage(status.Sample))
 		if drone, isDrone := p.role.(*droneRole); isDrone {
-			addChildUsage(status.Sample, drone.runner.GetScanProcessID())
+			for _, processID := range drone.runner.ListScanProcessIDs() {
+				addChildUsage(status.Sample, processID)
+			}
 		}
 		if isFinal || p.periodicCount%statusesPerTotals == 0 {
 			status.Sample.Counters, status.Sample.Emulator = maps.Clone(p.counters), new(p.nodeSet.Emulator.GetStatistics())

@@ -9,6 +9,7 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/yamlfile"
+	"github.com/vuhara/swarmnet/internal/protocol/job"
 )
 
 // The limits of a scenario, as docs/scenarios.md states them.
@@ -149,7 +150,7 @@ func (v *validator) validateGroups() {
 		requireRange(v, path+".region[2]", group.Region[2], group.Region[0], v.Area.WidthM)
 		requireRange(v, path+".region[3]", group.Region[3], group.Region[1], v.Area.HeightM)
 		requireRange(v, path+".compute_factor", group.ComputeFactor, 0.001, 1000)
-		requireRange(v, path+".cores", group.Cores, 1, 1024)
+		requireRange(v, path+".cores", group.Cores, 1, job.MaxCoreCount)
 		requireRange(v, path+".deviate_fraction", group.DeviateFraction, 0, 1)
 	}
 	v.requireCondition(v.GetDroneCount() >= 1 && v.GetDroneCount() <= int(mesh.MaxDroneID), "drones", "expected 1 to %d drones, found %d", mesh.MaxDroneID, v.GetDroneCount())

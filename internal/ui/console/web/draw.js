@@ -111,19 +111,19 @@ export function drawPhones(context, viewport, phones) {
 }
 
 /**
- * Draws an arrow along each drone's course. A drone that no longer reports is hollow.
+ * Draws an arrow along each drone's course, or a square for a fixed one. A drone that no longer reports is hollow.
  * @param {Context} context @param {Viewport} viewport @param {MapView} view
  */
 export function drawDrones(context, viewport, view) {
   const visible = view.drones.filter(({ at }) => at && isVisible(viewport, viewport.toScreen(at)));
   const size = Math.max(3.5, Math.min(8, viewport.scale * 130));
-  for (const { id, at, velocity, state } of visible) {
+  for (const { id, at, velocity, state, is_fixed: isFixed } of visible) {
     if (!at) continue;
     const [x, y] = viewport.toScreen(at);
     const { color, isFresh } = DRONE_STATES[state];
     const course = Math.atan2(velocity.x, velocity.y);
     context.beginPath();
-    for (const [angle, length] of [[0, 1], [2.45, 1], [Math.PI, 0.35], [-2.45, 1]]) {
+    for (const [angle, length] of isFixed ? [1, 3, 5, 7].map((eighth) => [eighth * Math.PI / 4, 1]) : [[0, 1], [2.45, 1], [Math.PI, 0.35], [-2.45, 1]]) {
       context.lineTo(x + size * length * Math.sin(course + angle), y - size * length * Math.cos(course + angle));
     }
     context.closePath();

@@ -37,11 +37,11 @@ function findCommonVersion(drones) {
 }
 
 /** Returns each cell's text, and whether it needs attention. @param {Drone} drone @returns {[string, boolean][]} */
-function listCells({ state, at, battery_percent: battery, free_store_mib: freeMiB }) {
+function listCells({ state, at, is_fixed: isFixed, battery_percent: battery, free_store_mib: freeMiB }) {
   return [
     [DRONE_STATES[state].label, state !== "reporting" && state !== "landed"],
     [battery === undefined ? "unknown" : `${battery}%`, battery !== undefined && battery <= LOW_BATTERY_PERCENT],
-    [at ? "fix" : "no fix", !at],
+    [isFixed ? "mast or truck" : at ? "fix" : "no fix", !at],
     [freeMiB < 1024 ? `${freeMiB} MiB` : `${formatNumber(freeMiB / 1024)} GiB`, freeMiB < LOW_STORE_MIB],
   ];
 }

@@ -58,12 +58,15 @@ export function formatHandling(incident) {
 /** @param {Incident} incident */
 export const formatPositionAge = ({ position_source, position_at }) => (position_source === "last_known" && position_at ? formatAge(getAgeSeconds(position_at)) : "");
 
+/** @param {Drone} drone */
+const formatFlightHealth = ({ at, battery_percent: battery }) => joinParts(`Battery ${battery === undefined ? "unknown" : `${battery}%`}`, at ? "GPS fix" : "no GPS fix");
+
 /** @param {Drone} drone @returns {string[]} */
 export function describeDrone(drone) {
   return [
     joinParts(DRONE_STATES[drone.state].label, formatReportAge(drone.age_s)),
-    joinParts(`Battery ${drone.battery_percent === undefined ? "unknown" : `${drone.battery_percent}%`}`, drone.at ? "GPS fix" : "no GPS fix", `${formatNumber(drone.free_store_mib / 1024)} GiB free`),
-    `${formatPercent(drone.utilization)} busy, holds ${formatCount(drone.held_job_count, "job")} and ${formatCount(drone.held_message_count, "message")}`,
+    joinParts(drone.is_fixed ? "Fixed mast or truck" : formatFlightHealth(drone), `${formatNumber(drone.free_store_mib / 1024)} GiB free`),
+    `${formatCount(drone.core_count, "core")}, ${formatPercent(drone.utilization)} busy, holds ${formatCount(drone.held_job_count, "job")} and ${formatCount(drone.held_message_count, "message")}`,
     drone.faults ?? "",
   ].filter(Boolean);
 }
