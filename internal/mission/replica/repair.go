@@ -25,6 +25,8 @@ const (
 	maxSessionCount = 32
 	// startPeerCount is the number of team mates, or of rescuers for a post, that are asked besides the posts after a start.
 	startPeerCount = 8
+	// minSharedPathDelay exceeds most round trips across a mesh on a shared channel. A handheld may have measured only those to its team.
+	minSharedPathDelay = 4 * time.Second
 )
 
 // repairer decides when, and with whom, the replica compares its sets.
@@ -54,7 +56,7 @@ func (r *Replica) startRepair() {
 	p.syncer = setsync.NewSyncer(setsync.Config{
 		Environment: r.config.Environment, Timeout: time.Second, GetSet: r.getSharedSet, OnDifference: r.handleDifference, OnDone: r.handleComparison,
 		Send:         func(peer mesh.NodeID, packet []byte) { r.sendPacket(peer, append([]byte{kindCompare}, packet...)) },
-		GetPathDelay: func(mesh.NodeID) time.Duration { return r.config.GetPathDelay() },
+		GetPathDelay: func(mesh.NodeID) time.Duration { return r.getPathDelay() },
 		IsBusy: func(peer mesh.NodeID) bool {
 			current := p.sessions.Get(peer)
 			return current == nil || len(current.missing)+len(current.surplus) > maxBatchCount
@@ -70,6 +72,20 @@ func (r *Replica) startRepair() {
 	}
 	r.config.After(idleInterval, tick)
 	r.loadSets(2 * idleInterval)
+}
+
+// isOnSharedChannel reports whether the handheld's radio gives a survey, as on Wi-Fi, or is between two channels.
+func (r *Replica) isOnSharedChannel() bool {
+	links := r.config.Network.GetDroneLinks()
+	return r.config.Network.IsHandingOver() || len(links) > 0 && r.config.Network.GetChannel(links[0].Peer.ID).ID != 0
+}
+
+// getPathDelay returns the time by which the timeouts of the repair grow.
+func (r *Replica) getPathDelay() time.Duration {
+	if r.isOnSharedChannel() {
+		return max(r.config.GetPathDelay(), minSharedPathDelay)
+	}
+	return r.config.GetPathDelay()
 }
 
 // loadSets takes many turns of the event loop for a large log. Until its end the replica answers no comparison.
@@ -118,8 +134,12 @@ func (r *Replica) scheduleRounds() {
 	posts, interval := contacts.ListCommandPosts(), r.getRoundInterval()
 	p.membership = r.getMembership(r.self)
 	if isNewMember := !slices.Equal(previous.Present, p.membership.Present); isNewMember || !hadLink {
-		// The spread keeps a mission that starts together from exceeding five times the usual rate at a post.
-		delay := time.Duration(r.config.Environment.Random.Int64N(int64(roundIntervalPerHandheld/5) * int64(1+len(contacts.Contacts))))
+		// The spread keeps a mission that starts together from exceeding five times the usual rate at a post, and twice on a shared channel.
+		spacing := roundIntervalPerHandheld / 5
+		if r.isOnSharedChannel() {
+			spacing = roundIntervalPerHandheld / 2
+		}
+		delay := time.Duration(r.config.Environment.Random.Int64N(int64(spacing) * int64(1+len(contacts.Contacts))))
 		peers := slices.Clone(posts)
 		if isNewMember {
 			others := r.listTeamMates(contacts)

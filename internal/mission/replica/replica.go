@@ -35,6 +35,7 @@ type Network interface {
 	Send(destination mesh.NodeID, protocol mesh.Protocol, class mesh.Class, payload []byte) bool
 	GetDroneLinks() []mesh.Link
 	IsHandingOver() bool
+	GetChannel(neighbor mesh.NodeID) mesh.Channel
 }
 
 // Config holds the dependencies of a Replica.

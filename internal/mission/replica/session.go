@@ -200,7 +200,7 @@ func (r *Replica) sendExchange(current *session) {
 	current.isReading = true
 	r.readEvents(current.peer, current.isPeerFull, current.surplus, func(events []byte, handledCount int) {
 		requested := current.missing[:min(len(current.missing), maxBatchCount)]
-		current.isReading, current.pushedCount, current.nextSendAt = false, handledCount, r.getNow()+(exchangeTimeout+r.config.GetPathDelay())<<current.attemptCount
+		current.isReading, current.pushedCount, current.nextSendAt = false, handledCount, r.getNow()+(exchangeTimeout+r.getPathDelay())<<current.attemptCount
 		current.nonce++
 		if len(requested)+handledCount == 0 { // the budget is spent
 			return

@@ -55,7 +55,7 @@ func (d *droneRole) locateHandheld(n *neighbor, preferred preferences, now time.
 		if n.isAnchor && !d.neighbors.isShared && known.getAnchor() != previous && d.routes.isReachable(previous) {
 			d.directory.sendRecord(previous, n.id, mesh.ClassControl)
 		}
-		if n.isAnchor && n.motion.Valid && known.hasMoved() {
+		if n.isAnchor && n.motion.Valid && d.directory.hasMoved(known) {
 			d.directory.queueNews(n.id, known, 0)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/base/ordered"
 	"github.com/vuhara/swarmnet/internal/base/wire"
 )
 
@@ -25,12 +26,13 @@ const (
 
 // The first byte of a datagram of protocolDirectory. A record is a handheld's index and its location.
 const (
-	kindRecords      byte = iota + 1 // records: an answer, a notice of a change, or the registration at the second rendezvous drone
-	kindRegistration                 // records, from their anchor to the first rendezvous drone
-	kindLookup                       // indexes of handhelds, to a rendezvous drone
-	kindNews                         // records that the neighbor passes on
-	kindUnreachable                  // a record, which may be unknown, for which a datagram could not be delivered
-	kindCopyRequest                  // whether it is for the origin's records as a rendezvous drone, or else for its vicinity
+	kindRecords       byte = iota + 1 // records: an answer, or a notice of a change
+	kindRegistrations                 // to a neighbor: for each a rendezvous drone, its registrationProgress and a record
+	kindLookup                        // indexes of handhelds, to a rendezvous drone
+	kindNews                          // records that the neighbor passes on
+	kindUnreachable                   // a record, which may be unknown, for which a datagram could not be delivered
+	kindCopyRequest                   // whether it is for the origin's records as a rendezvous drone, or else for its vicinity
+	kindAnchorLists                   // news in brief; see anchor_list.go
 )
 
 // record is the directory entry of one handheld.
@@ -58,6 +60,7 @@ type directory struct {
 	news      news
 	registrar registrar
 	lookups   lookups
+	outboxes  ordered.Map[mesh.NodeID, *outbox] // by drone
 }
 
 // start initializes d and registers its handler.
@@ -66,8 +69,8 @@ func (d *directory) start(config Config, neighbors *neighborTable, forwarder *fo
 	*d = directory{
 		environment: environment, neighbors: neighbors, forwarder: forwarder, routes: routes,
 		ring:      ring{drones: []mesh.NodeID{routes.self}, changeTime: now, vicinityCount: cmp.Or(int(config.Tuning.VicinityDrones), defaultVicinityCount)},
-		news:      news{random: rand.New(rand.NewPCG(environment.Random.Uint64(), 0))},
-		registrar: registrar{sendTime: now, nextRefreshTime: now + minRefreshPeriod},
+		news:      news{random: rand.New(rand.NewPCG(environment.Random.Uint64(), 0)), startTime: now + maxStartDelay},
+		registrar: registrar{sendTime: now},
 		lookups:   lookups{checkLimiter: rate.NewLimiter(rate.Every(checkInterval), checkBurst), noticeLimiter: rate.NewLimiter(rate.Every(noticeInterval), noticeBurst)},
 	}
 	forwarder.Handle(protocolDirectory, d.handleDatagram)
@@ -129,7 +132,7 @@ func (d *directory) observeLocation(id mesh.NodeID, observed location) (isOutdat
 	known.time, known.anchor, known.epoch, known.isAbsent = max(known.time, observed.time), observed.anchor, observed.epoch, observed.isAbsent
 	known.isNews = known.isNews || isDifferent
 	if isDifferent && known.getAnchor() == d.routes.self {
-		known.registration = registration{}
+		known.registration = registration{isHandover: !known.isAbsent && d.isUsable(previous)}
 	} else if isDifferent && previous.isAbsent && previous.getAnchor() == d.routes.self {
 		d.registrar.retracted = append(d.registrar.retracted, id)
 	}
@@ -157,11 +160,10 @@ func (d *directory) canCorrect(observed, known location) bool {
 // runReview sends what is due. It runs once in each reviewInterval.
 func (d *directory) runReview(now time.Duration) {
 	d.updateRing(now)
-	d.sendRegistrations(now)
+	d.startRegistrations(now)
 	d.sendLookups(now)
 	d.notifyWatchers(now)
-	d.sendNews(now)
-	d.sendCopies(now)
+	d.distributeNews(now)
 }
 
 func (d *directory) appendRecord(buffer wire.Buffer, id mesh.NodeID, now time.Duration) wire.Buffer {
@@ -209,12 +211,16 @@ func (d *directory) handleDatagram(origin mesh.Peer, payload []byte) {
 	switch kind := reader.Byte(); {
 	case !origin.ID.IsDrone():
 		reader.Fail()
-	case kind == kindRecords || kind == kindRegistration || kind == kindNews || kind == kindUnreachable:
+	case kind == kindRecords || kind == kindNews || kind == kindUnreachable:
 		d.readRecords(reader, kind, origin.ID, now)
+	case kind == kindRegistrations:
+		d.readRegistrations(reader, now)
+	case kind == kindAnchorLists:
+		d.readAnchorLists(reader, origin.ID, now)
 	case kind == kindLookup:
 		d.handleLookup(reader, origin.ID, now)
 	case kind == kindCopyRequest:
-		d.handleCopyRequest(reader, origin.ID)
+		d.handleCopyRequest(reader, origin.ID, now)
 	default:
 		reader.Fail()
 	}
@@ -223,9 +229,8 @@ func (d *directory) handleDatagram(origin mesh.Peer, payload []byte) {
 	}
 }
 
-// readRecords merges the records that fill the rest of reader. A registration is answered with the merged record.
+// readRecords merges the records that fill the rest of reader.
 func (d *directory) readRecords(reader *wire.Reader, kind byte, origin mesh.NodeID, now time.Duration) {
-	var answers batches
 	for reader.More() {
 		id, observed := mesh.HandheldID(reader.Count(maxHandheldCount)), readLocation(reader, now)
 		if reader.Err() != nil {
@@ -234,16 +239,10 @@ func (d *directory) readRecords(reader *wire.Reader, kind byte, origin mesh.Node
 		switch isOutdated := d.observeLocation(id, observed); kind {
 		case kindRecords:
 			d.recordAnswer(id, origin)
-			if known := d.getRecord(id); known != nil {
-				known.confirmRegistration(origin, observed)
-			}
 		case kindUnreachable:
 			d.recordFailure(id)
 		case kindNews:
-			d.handleNews(id, origin, isOutdated)
-		default:
-			d.addRecord(&answers, origin, kindRecords, id, now)
+			d.handleNews(id, origin, observed, detailPosition, isOutdated)
 		}
 	}
-	d.sendBatches(answers, "route_answers")
 }

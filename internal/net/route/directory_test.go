@@ -21,7 +21,7 @@ func TestCorrectionsEndWithAgreementWhateverTheAgesOfTheRecords(t *testing.T) {
 			absent.queueNews(id, absent.getRecord(id), 0)
 			passNews := func(from, to *directory, fromTime, toTime time.Duration) {
 				if len(from.news.queue) > 0 {
-					from.sendNewsTo(nil, mesh.PacketPayloadBytes, fromTime)
+					from.addNews(nil, len(from.news.queue), fromTime)
 					copyRecords(from, to, fromTime, toTime)
 				}
 			}

@@ -78,7 +78,7 @@ func (d *droneRole) runTimers(now time.Duration) {
 		d.reviewRecords(now)
 		d.directory.runReview(now)
 		if d.routeGrowth.addSample(d.routes.reachableCount, now); d.hasAllRoutes(now) {
-			d.directory.requestReplicas()
+			d.directory.completeStart(now)
 		}
 		if d.neighbors.isShared {
 			d.topology.reviewLinks(now, d.hasAllRoutes(now))
@@ -88,6 +88,7 @@ func (d *droneRole) runTimers(now time.Duration) {
 	if d.neighbors.isShared {
 		d.updater.runTimers(now)
 	}
+	d.directory.serveOutboxes(now)
 }
 
 func (d *droneRole) handleLinkUp(n *neighbor) {
@@ -100,7 +101,10 @@ func (d *droneRole) handleLinkDown(n *neighbor) {
 	if d.neighbors.isShared && n.metrics != nil {
 		n.holdEndTime, d.routes.held = n.link.GetHeardTime()+holdTime, append(d.routes.held, n)
 		d.environment.Counters["route_holds"]++
-	} else if n.id.IsDrone() && !d.neighbors.isShared {
+	} else if d.neighbors.isShared && n.id.IsDrone() {
+		// A link that breaks before its first routes are computed is not held, but may be listed already.
+		d.updater.isOwnListUrgent = d.updater.isOwnListUrgent || d.updater.findDistance(uint16(d.routes.self), uint16(n.id)) != 0
+	} else if n.id.IsDrone() {
 		d.routes.recomputeRoutesVia(n)
 	} else if known := d.directory.getRecord(n.id); known != nil {
 		known.linkDownTime = d.environment.Clock.Now()

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -53,10 +54,14 @@ func takeToken(limiter *rate.Limiter, now time.Duration) bool {
 	return limiter.AllowN(toLimiterTime(now), 1)
 }
 
-// enqueueFlood sends data to the neighboring drones but excluded.
+// enqueueFlood sends data to the neighboring drones but excluded. On a shared channel, it takes only the flood links, unless
+// it is urgent or one of the links is blocked.
 func (f *flooder) enqueueFlood(excluded *link.Neighbor, class mesh.Class, data []byte) (count int) {
-	for _, n := range f.forwarder.neighbors.drones {
-		if n.link != excluded && f.forwarder.enqueueDatagram(n, class, nil, data, false) {
+	neighbors := f.forwarder.neighbors
+	isSparse := neighbors.isShared && class != mesh.ClassUrgent && len(f.forwarder.directory.routes.held) == 0 &&
+		!slices.ContainsFunc(neighbors.drones, func(n *neighbor) bool { return n.link.IsStalled() })
+	for _, n := range neighbors.drones {
+		if n.link != excluded && (n.isFloodLink || !isSparse) && f.forwarder.enqueueDatagram(n, class, nil, data, false) {
 			count++
 		}
 	}

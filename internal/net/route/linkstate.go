@@ -165,16 +165,18 @@ func (g *linkGraph) computeDistances(metrics []metric, source mesh.NodeID, exclu
 	return metrics
 }
 
+// findDistance returns the distance with which the drone from lists the drone to, or 0.
+func (g *linkGraph) findDistance(from, to uint16) uint16 {
+	links := g.getList(mesh.NodeID(from)).links
+	if index := slices.IndexFunc(links, func(listed listedLink) bool { return listed.id == to }); index >= 0 {
+		return links[index].distance
+	}
+	return 0
+}
+
 // getLinkRank orders the links alike at all drones that have the same lists. isListed is false unless both ends list the link.
 func (g *linkGraph) getLinkRank(a, b uint16) (rank uint64, isListed bool) {
-	findDistance := func(from, to uint16) uint16 {
-		links := g.getList(mesh.NodeID(from)).links
-		if index := slices.IndexFunc(links, func(listed listedLink) bool { return listed.id == to }); index >= 0 {
-			return links[index].distance
-		}
-		return 0
-	}
-	forward, backward := findDistance(a, b), findDistance(b, a)
+	forward, backward := g.findDistance(a, b), g.findDistance(b, a)
 	return uint64(max(forward, backward))<<32 | uint64(min(a, b))<<16 | uint64(max(a, b)), forward != 0 && backward != 0
 }
 
@@ -194,6 +196,18 @@ func (g *linkGraph) isInSpanningTree(id mesh.NodeID) bool {
 		}
 	}
 	return !isVisited[id]
+}
+
+// isFloodLink reports whether no two links with lower ranks bypass this drone's link to the drone id. Such links of all drones include
+// the minimum spanning tree, and are about half of the selected ones. The answer depends only on the lists of the neighbors.
+func (g *linkGraph) isFloodLink(id mesh.NodeID) bool {
+	self := g.routes.self
+	limit, isListed := g.getLinkRank(uint16(self), uint16(id))
+	return !isListed || !slices.ContainsFunc(g.getList(self).links, func(relay listedLink) bool {
+		first, isFirstListed := g.getLinkRank(uint16(self), relay.id)
+		second, isSecondListed := g.getLinkRank(relay.id, uint16(id))
+		return isFirstListed && isSecondListed && max(first, second) < limit
+	})
 }
 
 // distanceHeap is a binary min-heap by distance. container/heap would allocate for each entry.

@@ -6,20 +6,18 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
-	"github.com/vuhara/swarmnet/internal/base/ordered"
 	"github.com/vuhara/swarmnet/internal/base/wire"
-	"github.com/vuhara/swarmnet/internal/net/link"
 )
 
 // An anchor announces each change to a few neighbors, and each drone that has the anchor in its vicinity passes it on once.
 // Nothing repairs a gap: a datagram from a drone that has missed the news meets one that has it, or a rendezvous drone.
 const (
-	// newsFanout is the number of neighbors that get each change.
+	// newsFanout is the number of random neighbors that get each change, unless link lists show which ones suffice.
 	newsFanout = 3
-	// newsInterval is the time for which less than a packet of news waits, unless it changes who is reachable and the channel is not shared.
+	// newsInterval is the time for which less than a packet of news waits for those, unless it changes who is reachable.
 	newsInterval = time.Second
-	// newsBudgetShare is the part of a link's control budget that news or a copy may take.
-	newsBudgetShare = 0.4
+	// maxStartDelay bounds the time for which a new drone holds its news back until its routes are complete.
+	maxStartDelay = 10 * time.Second
 	// maxPositionError is how far a handheld moves before its anchor announces the position.
 	maxPositionError = 500
 )
@@ -39,56 +37,72 @@ type news struct {
 	queue               []mesh.NodeID // each handheld at most once
 	changesReachability bool          // of a handheld in queue
 	sendTime            time.Duration
-	copies              ordered.Map[copyRequest, int] // the index of the next record
+	// startTime is when the first news may leave on a shared channel, where it would delay the routes and be copied across each new link.
+	startTime time.Duration
 }
 
-// copyRequest is a drone that lacks records, after a start or a partition.
-type copyRequest struct {
-	drone     mesh.NodeID
-	isReplica bool // it gets its records as a rendezvous drone, and not those of this drone's vicinity
+// hasMoved is false on a shared channel, where the link lists give the positions of the anchors instead.
+func (d *directory) hasMoved(r *record) bool {
+	return !d.neighbors.isShared && r.hasPosition && r.cell.getPoint().Distance(r.announced.cell.getPoint()) > maxPositionError
 }
 
-func (r *record) hasMoved() bool {
-	return r.hasPosition && r.cell.getPoint().Distance(r.announced.cell.getPoint()) > maxPositionError
+// changesReachability reports whether the news of known is more than a handover, after which the former anchor forwards.
+func (d *directory) changesReachability(known *record) bool {
+	return known.isAbsent || !d.isUsable(location{anchor: known.announced.anchor, isAbsent: known.announced.isAbsent})
 }
 
 func (d *directory) queueNews(id mesh.NodeID, known *record, source mesh.NodeID) {
 	known.announced.source = uint16(source)
-	previous := location{anchor: known.announced.anchor, isAbsent: known.announced.isAbsent}
-	d.news.changesReachability = d.news.changesReachability || known.isAbsent || !d.isUsable(previous)
+	d.news.changesReachability = d.news.changesReachability || d.changesReachability(known)
 	if !known.announced.isQueued {
 		d.news.queue, known.announced.isQueued = append(d.news.queue, id), true
 	}
 }
 
-// handleNews is called after the news of id has been merged. Outdated news is answered with the newer record.
-func (d *directory) handleNews(id, source mesh.NodeID, isOutdated bool) {
-	switch known := d.getRecord(id); {
-	case known == nil:
+// handleNews is called after observed, the news of id, has been merged. Outdated news is answered with the newer record.
+func (d *directory) handleNews(id, source mesh.NodeID, observed location, received detail, isOutdated bool) {
+	known := d.getRecord(id)
+	if known == nil {
+		return
+	}
+	if o := d.outboxes.Get(source); o != nil && observed.anchor == known.anchor && observed.isAbsent == known.isAbsent && o.news.Get(id) <= received {
+		o.news.Delete(id)
+	}
+	switch {
 	case isOutdated:
 		d.queueNews(id, known, 0)
-	case known.isNews || known.hasMoved():
+	case known.isNews || d.hasMoved(known):
 		d.queueNews(id, known, source)
 	}
 }
 
-// getBudgetBytes returns the bytes of records that one neighbor may get in interval.
-func (d *directory) getBudgetBytes(interval time.Duration) int {
-	const minBytes = 100
-	return max(minBytes, int(d.neighbors.layer.GetControlBytesPerSecond(link.InterfaceMesh)*newsBudgetShare*interval.Seconds()))
+func (d *directory) isStarting(now time.Duration) bool {
+	return d.neighbors.isShared && now < d.news.startTime
 }
 
-func (d *directory) sendNews(now time.Duration) {
-	const typicalRecordBytes = 12
-	n, drones := &d.news, d.neighbors.drones
-	if len(n.queue) == 0 || len(drones) == 0 {
-		return
+// distributeNews moves the queue to the outboxes.
+func (d *directory) distributeNews(now time.Duration) {
+	switch {
+	case len(d.news.queue) == 0 || len(d.neighbors.drones) == 0 || d.isStarting(now):
+	case d.neighbors.isShared:
+		d.addNews(slices.DeleteFunc(slices.Collect(d.routes.listAdvertisers), func(n *neighbor) bool { return !n.isFloodLink }), len(d.news.queue), now)
+	default:
+		d.distributeNewsAtRandom(now)
 	}
-	if len(n.queue)*typicalRecordBytes < mesh.PacketPayloadBytes && now-n.sendTime < newsInterval && (!n.changesReachability || d.neighbors.isShared) {
+}
+
+// distributeNewsAtRandom gives each group of newsFanout neighbors as much of the queue as its budget allows.
+func (d *directory) distributeNewsAtRandom(now time.Duration) {
+	const typicalRecordBytes = 12
+	n := &d.news
+	if len(n.queue)*typicalRecordBytes < mesh.PacketPayloadBytes && now-n.sendTime < newsInterval && !n.changesReachability {
 		return
 	}
 	limit := d.getBudgetBytes(min(now-n.sendTime, newsInterval))
-	targets := slices.DeleteFunc(slices.Clone(drones), func(n *neighbor) bool { return n.link.GetBacklog(mesh.ClassControl) > limit })
+	targets := slices.DeleteFunc(slices.Clone(d.neighbors.drones), func(n *neighbor) bool {
+		o := d.outboxes.Get(n.id)
+		return n.link.GetBacklog(mesh.ClassControl) > limit || o != nil && o.news.Len()*typicalRecordBytes > limit
+	})
 	n.random.Shuffle(len(targets), func(i, j int) { targets[i], targets[j] = targets[j], targets[i] })
 	n.sendTime, n.changesReachability = now, false
 	for len(targets) > 0 && len(n.queue) > 0 {
@@ -96,33 +110,35 @@ func (d *directory) sendNews(now time.Duration) {
 		if len(targets) <= newsFanout+1 { // one of them is usually the source
 			count = len(targets)
 		}
-		d.sendNewsTo(targets[:count], limit, now)
+		d.addNews(targets[:count], limit/typicalRecordBytes, now)
 		if targets = targets[count:]; len(targets) < newsFanout {
 			break
 		}
 	}
 }
 
-// sendNewsTo sends each of targets the first entries of the queue, up to about limit bytes, except those that came from it.
-func (d *directory) sendNewsTo(targets []*neighbor, limit int, now time.Duration) {
-	var all batches
-	var encoded wire.Buffer
-	for n := &d.news; len(n.queue) > 0 && len(encoded) < limit; n.queue = n.queue[1:] {
-		known, start := d.getRecord(n.queue[0]), len(encoded)
-		source := mesh.NodeID(known.announced.source)
+// addNews moves up to maxCount entries of the queue to the outboxes of targets, except those that came from there.
+func (d *directory) addNews(targets []*neighbor, maxCount int, now time.Duration) {
+	for n := &d.news; len(n.queue) > 0 && maxCount > 0; n.queue = n.queue[1:] {
+		id, known := n.queue[0], d.getRecord(n.queue[0])
+		previous, isUrgent := known.announced, d.changesReachability(known)
+		due := detailPosition
+		if d.neighbors.isShared && previous.anchor == 0 {
+			due = detailAnchor
+		} else if d.neighbors.isShared {
+			due = detailRecord
+		}
 		known.isNews, known.announced = false, announcement{cell: known.cell, anchor: known.anchor, isAbsent: known.isAbsent}
 		if !d.ring.isInVicinity(known.getAnchor()) {
 			continue
 		}
-		encoded = d.appendRecord(encoded, n.queue[0], now)
+		maxCount--
 		for _, target := range targets {
-			if target.id != source {
-				payload := all.getPayload(target.id, kindNews)
-				*payload = append(*payload, encoded[start:]...)
+			if target.id != mesh.NodeID(previous.source) {
+				d.scheduleOutbox(target.id, isUrgent || !d.neighbors.isShared, now).addNews(id, due)
 			}
 		}
 	}
-	d.sendBatches(all, "route_news")
 }
 
 // requestVicinity asks a new neighbor that was unreachable for its records, since each side has missed the other's news.
@@ -130,39 +146,23 @@ func (d *directory) requestVicinity(drone mesh.NodeID) {
 	d.sendDatagram(drone, mesh.ClassControl, wire.Buffer{kindCopyRequest}.Bool(false))
 }
 
-func (d *directory) handleCopyRequest(reader *wire.Reader, origin mesh.NodeID) {
-	if request := (copyRequest{origin, reader.Bool()}); reader.Err() == nil {
-		d.news.copies.Set(request, 0)
+// handleCopyRequest fills the outbox of origin. A copy of the vicinity is news, so what it changes spreads on.
+func (d *directory) handleCopyRequest(reader *wire.Reader, origin mesh.NodeID, now time.Duration) {
+	isReplica, due := reader.Bool(), detailPosition
+	if reader.Err() != nil {
+		return
 	}
-}
-
-// sendCopies sends the next part of each copy. A copy of the vicinity is news, so what it changes spreads on.
-func (d *directory) sendCopies(now time.Duration) {
-	limit := d.getBudgetBytes(reviewInterval)
-	for request, index := range d.news.copies.All() {
-		if d.forwarder.GetBacklog(request.drone, mesh.ClassControl) > limit {
-			continue
-		}
-		payload := wire.Buffer{kindNews}
-		if request.isReplica {
-			payload[0] = kindRecords
-		}
-		for ; index < len(d.records) && len(payload) < min(limit, mesh.MaxPayloadBytes/2); index++ {
-			if id := mesh.HandheldID(index); d.records[index].anchor != 0 && d.isInCopy(request, id) {
-				payload = d.appendRecord(payload, id, now)
-			}
-		}
-		d.news.copies.Set(request, index)
-		if len(payload) > 1 && !d.sendDatagram(request.drone, mesh.ClassControl, payload) || index == len(d.records) {
-			d.news.copies.Delete(request)
+	if d.neighbors.isShared {
+		due = detailAnchor
+	}
+	for index := range d.records {
+		id, known := mesh.HandheldID(index), &d.records[index]
+		switch current := d.ring.getReplicas(id); {
+		case known.anchor == 0:
+		case isReplica && slices.Contains(current[:], uint16(origin)):
+			d.startRegistration(registrationKey{id, origin}, true, now)
+		case !isReplica && known.announced.anchor != 0 && d.ring.isInVicinity(known.getAnchor()): // the others will be announced
+			d.scheduleOutbox(origin, true, now).addNews(id, due)
 		}
 	}
-}
-
-func (d *directory) isInCopy(request copyRequest, id mesh.NodeID) bool {
-	if request.isReplica {
-		current := d.ring.getReplicas(id)
-		return slices.Contains(current[:], uint16(request.drone))
-	}
-	return d.ring.isInVicinity(d.getLocation(id).getAnchor())
 }

@@ -1,36 +1,55 @@
 package route
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/wire"
-	"github.com/vuhara/swarmnet/internal/net/link"
 )
 
-// An anchor registers a record when it changes and when its rendezvous drones do, until the first of them has answered with
-// the same record. A refresh at a constant cost repairs the second one, and what both lose afterwards.
+// An anchor registers a record when it changes and when its rendezvous drones do, and repeats that at growing intervals. A
+// registration passes through the outboxes on its route, and each drone there keeps the record. It needs no answer, because
+// a repetition costs as little.
 const (
-	// maxRegistrationCount bounds the datagrams of one review.
-	maxRegistrationCount = 24
-	// On a shared channel each hop of a registration costs hopBytes of one link's control budget, which falls as the channel fills.
-	// Routes change on an overloaded channel, and the registrations for that would otherwise sustain the overload.
-	hopBytes = 400
 	// Registrations wait until the ring has been unchanged for ringSettlingTime, and at most for maxRegistrationDelay.
 	ringSettlingTime, maxRegistrationDelay = 2 * reviewInterval, 2 * time.Second
-	// An unanswered registration is repeated after minRegistrationTimeout, which doubles three times.
-	minRegistrationTimeout = 4 * time.Second
-	// The refresh spends one hop of one registration per refreshHopInterval, and passes a record at most once per minRefreshPeriod.
-	refreshHopInterval, minRefreshPeriod = time.Second, 20 * time.Second
+	// An urgent registration is repeated after minRepeatInterval, which grows by repeatGrowth up to the refresh period.
+	minRepeatInterval, repeatGrowth = 4 * time.Second, 4
+	// The refresh period is refreshHopInterval for each hop of each record of the anchor, and at least minRefreshPeriod.
+	// The refresh thus costs a drone the same in a swarm of any size.
+	refreshHopInterval, minRefreshPeriod = 250 * time.Millisecond, 20 * time.Second
+	// A registration may take spareHopCount more hops than its route costs, which ends it in a loop.
+	spareHopCount, maxHopCount = 8, maxDistance/hopDistance + spareHopCount
 )
 
 // registration is the state of a record at its anchor. The zero value is unregistered.
 type registration struct {
 	replicas   replicas // to which it was sent in its present state
-	isAnswered bool     // by the first of replicas
-	sendCount  uint8
-	retryTime  int32 // in locationTimeUnit
+	isHandover bool     // the record that the rendezvous drones had still leads to the handheld
+	interval   int32    // in locationTimeUnit, as is repeatTime
+	repeatTime int32
+}
+
+type registrationKey struct{ handheld, rendezvous mesh.NodeID }
+
+// registrationProgress is what a registration carries from hop to hop.
+type registrationProgress struct {
+	remainingHopCount int
+	isUrgent          bool
+}
+
+func (p registrationProgress) appendTo(buffer wire.Buffer) wire.Buffer {
+	if p.isUrgent {
+		return buffer.Size(2*p.remainingHopCount + 1)
+	}
+	return buffer.Size(2 * p.remainingHopCount)
+}
+
+func readRegistrationProgress(reader *wire.Reader) registrationProgress {
+	field := reader.Count(2*maxHopCount + 1)
+	return registrationProgress{field / 2, field%2 != 0}
 }
 
 // registrar is the state of an anchor's registrations.
@@ -40,14 +59,10 @@ type registrar struct {
 	// cut off, its absence may have replaced that anchor's older registration.
 	retracted        []mesh.NodeID
 	sendTime         time.Duration // of the latest review that did not wait for the ring
-	hopCredit        float64
-	cursor           int // in anchored
-	refreshed        mesh.NodeID
-	nextRefreshTime  time.Duration
 	hasRequestedCopy bool
 }
 
-// publishRecord is called in each review for each record that names this drone, in ascending ID order.
+// publishRecord is called in each review for each record that names this drone.
 func (d *directory) publishRecord(id mesh.NodeID, known *record) {
 	d.registrar.anchored = append(d.registrar.anchored, id)
 	if known.isNews && !known.announced.isQueued {
@@ -55,59 +70,79 @@ func (d *directory) publishRecord(id mesh.NodeID, known *record) {
 	}
 }
 
-// confirmRegistration takes the record that the drone origin has sent to the anchor of r.
-func (r *record) confirmRegistration(origin mesh.NodeID, observed location) {
-	if uint16(origin) == r.registration.replicas[0] && observed.anchor == r.anchor && observed.isAbsent == r.isAbsent {
-		r.registration.isAnswered = true
-	}
-}
-
-func (d *directory) sendRegistrations(now time.Duration) {
+func (d *directory) startRegistrations(now time.Duration) {
 	r := &d.registrar
-	if now-d.ring.changeTime < ringSettlingTime && now-r.sendTime < maxRegistrationDelay {
+	if now-d.ring.changeTime < ringSettlingTime && now-r.sendTime < maxRegistrationDelay || d.isStarting(now) {
 		return
 	}
-	hopsPerSecond := d.neighbors.layer.GetControlBytesPerSecond(link.InterfaceMesh) / hopBytes
-	r.sendTime, r.hopCredit = now, min(r.hopCredit+hopsPerSecond*(now-r.sendTime).Seconds(), hopsPerSecond)
-	d.selectRefresh(now)
-	var all batches
-	for range r.anchored { // in turn, so that a small budget excludes no record
-		if len(all) >= maxRegistrationCount || d.neighbors.isShared && r.hopCredit <= 0 {
-			break
-		}
-		r.cursor = (r.cursor + 1) % len(r.anchored)
-		count := len(all)
-		d.advanceRegistration(&all, r.anchored[r.cursor], now)
-		for _, added := range all[count:] {
-			r.hopCredit -= d.ring.estimateHopCount(added.drone)
-		}
+	meanHopCount := math.Sqrt(float64(len(d.ring.drones))) // to both rendezvous drones, in a swarm that covers an area
+	period := max(minRefreshPeriod, time.Duration(float64(len(r.anchored))*meanHopCount)*refreshHopInterval)
+	for _, id := range r.anchored {
+		d.advanceRegistration(id, toLocationTime(period), now)
 	}
 	for _, id := range r.retracted {
 		for _, replica := range d.ring.getReplicas(id) {
-			d.addRecord(&all, mesh.NodeID(replica), kindRecords, id, now)
+			d.startRegistration(registrationKey{id, mesh.NodeID(replica)}, true, now)
 		}
 	}
-	r.retracted = nil
-	d.sendBatches(all, "route_registrations")
+	r.sendTime, r.retracted = now, nil
 }
 
-// advanceRegistration adds the datagrams that are due for the record of id.
-func (d *directory) advanceRegistration(all *batches, id mesh.NodeID, now time.Duration) {
+// advanceRegistration starts the registrations that are due for the record of id. period is in locationTimeUnit.
+func (d *directory) advanceRegistration(id mesh.NodeID, period int32, now time.Duration) {
 	state, current := &d.getRecord(id).registration, d.ring.getReplicas(id)
-	previous, isOverdue := state.replicas, !state.isAnswered && toLocationTime(now) >= state.retryTime
-	if current[0] != previous[0] {
-		*state = registration{isAnswered: mesh.NodeID(current[0]) == d.routes.self}
+	previous, isUrgent := state.replicas, false
+	switch {
+	case current != previous && state.isHandover:
+		state.interval, isUrgent = period, !d.neighbors.isShared
+	case current != previous:
+		state.interval, isUrgent = toLocationTime(minRepeatInterval), true
+	case toLocationTime(now) >= state.repeatTime:
+		// The first repetition replaces a lost urgent registration. A link without frames of its own would delay it for long.
+		isUrgent = state.interval == toLocationTime(minRepeatInterval) && !d.neighbors.isShared
+		state.interval, previous = min(state.interval*repeatGrowth, period), replicas{}
+	default:
+		return
 	}
-	if current[0] != previous[0] || isOverdue {
-		const maxDoublingCount = 3
-		d.addRecord(all, mesh.NodeID(current[0]), kindRegistration, id, now)
-		state.retryTime = toLocationTime(now + minRegistrationTimeout<<state.sendCount)
-		state.sendCount = min(state.sendCount+1, maxDoublingCount)
+	state.replicas, state.isHandover, state.repeatTime = current, false, toLocationTime(now)+state.interval
+	for _, replica := range current {
+		if !slices.Contains(previous[:], replica) {
+			d.startRegistration(registrationKey{id, mesh.NodeID(replica)}, isUrgent, now)
+		}
 	}
-	if isOverdue || !slices.Contains(previous[:], current[1]) {
-		d.addRecord(all, mesh.NodeID(current[1]), kindRecords, id, now)
+}
+
+func (d *directory) startRegistration(key registrationKey, isUrgent bool, now time.Duration) {
+	d.environment.Counters["route_registrations"]++
+	d.forwardRegistration(key, registrationProgress{d.routes.getDistance(key.rendezvous)/hopDistance + spareHopCount, isUrgent}, now)
+}
+
+// forwardRegistration adds key to the outbox of its next hop, if it has one.
+func (d *directory) forwardRegistration(key registrationKey, progress registrationProgress, now time.Duration) {
+	if key.rendezvous == d.routes.self || progress.remainingHopCount == 0 || !d.routes.isReachable(key.rendezvous) {
+		return
 	}
-	state.replicas = current
+	o := d.scheduleOutbox(d.routes.routes[key.rendezvous].via.id, progress.isUrgent, now)
+	o.registrations.Set(key, registrationProgress{progress.remainingHopCount - 1, progress.isUrgent || o.registrations.Get(key).isUrgent})
+}
+
+// readRegistrations merges and forwards the registrations that fill the rest of reader. An anchor learns if its absence is outdated.
+func (d *directory) readRegistrations(reader *wire.Reader, now time.Duration) {
+	var corrections batches
+	for reader.More() {
+		rendezvous, progress := mesh.NodeID(reader.Count(int(mesh.MaxDroneID))), readRegistrationProgress(reader)
+		id, observed := mesh.HandheldID(reader.Count(maxHandheldCount)), readLocation(reader, now)
+		if reader.Err() != nil {
+			break
+		}
+		if d.observeLocation(id, observed) && observed.isAbsent {
+			d.addRecord(&corrections, observed.getAnchor(), kindRecords, id, now)
+		}
+		if d.getRecord(id) != nil {
+			d.forwardRegistration(registrationKey{id, rendezvous}, progress, now)
+		}
+	}
+	d.sendBatches(corrections, "route_answers")
 }
 
 // addRecord adds the record of id to the datagram of kind for drone, unless that is this drone.
@@ -118,29 +153,13 @@ func (d *directory) addRecord(all *batches, drone mesh.NodeID, kind byte, id mes
 	}
 }
 
-// selectRefresh marks the next record as unregistered, if that is due.
-func (d *directory) selectRefresh(now time.Duration) {
-	r := &d.registrar
-	if now < r.nextRefreshTime || len(r.anchored) == 0 {
-		return
-	}
-	index, _ := slices.BinarySearch(r.anchored, r.refreshed+1)
-	r.refreshed = r.anchored[index%len(r.anchored)]
-	d.getRecord(r.refreshed).registration = registration{}
-	hopCount := 0.0
-	for _, replica := range d.ring.getReplicas(r.refreshed) {
-		hopCount += d.ring.estimateHopCount(mesh.NodeID(replica))
-	}
-	r.nextRefreshTime = now + max(time.Duration(hopCount*float64(refreshHopInterval)), minRefreshPeriod/time.Duration(len(r.anchored)))
-}
-
-// requestReplicas asks the two drones that share this drone's records as a rendezvous drone for them, once in each run.
-// A restart may be over before any route is withdrawn, so the anchors do not notice it.
-func (d *directory) requestReplicas() {
+// completeStart is called while the routes are complete. It releases the news, and asks the two drones that share this drone's records
+// as a rendezvous drone for them, once in each run. A restart may be over before any route is withdrawn, so the anchors do not notice it.
+func (d *directory) completeStart(now time.Duration) {
 	if d.registrar.hasRequestedCopy || len(d.ring.drones) == 1 {
 		return
 	}
-	d.registrar.hasRequestedCopy = true
+	d.registrar.hasRequestedCopy, d.news.startTime = true, now
 	for _, offset := range []int{-1, 1} {
 		d.sendDatagram(d.ring.getDrone(d.routes.self, offset), mesh.ClassControl, wire.Buffer{kindCopyRequest}.Bool(true))
 	}

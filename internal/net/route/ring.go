@@ -2,7 +2,6 @@ package route
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -59,14 +58,6 @@ func (r *ring) getReplicas(handheld mesh.NodeID) (found replicas) {
 // isInVicinity is also true for a drone that has never been reachable.
 func (r *ring) isInVicinity(drone mesh.NodeID) bool {
 	return int(drone) >= len(r.ranks) || int(r.ranks[drone]) < r.vicinityCount
-}
-
-// estimateHopCount assumes drones that are spread over an area. A route's distance is no measure of hops on a shared channel.
-func (r *ring) estimateHopCount(drone mesh.NodeID) float64 {
-	if int(drone) >= len(r.ranks) {
-		return 0
-	}
-	return math.Sqrt(float64(r.ranks[drone]))
 }
 
 // updateRing follows the routes.

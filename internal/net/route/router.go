@@ -170,6 +170,12 @@ func (r *Router) GetLastPosition(handheld mesh.NodeID) (geo.Point, bool) {
 		return geo.Point{}, false
 	}
 	known, _ := r.directory.locate(handheld)
+	// On a shared channel, news has no position, so the record may have none or that of an earlier anchor.
+	const maxAnchorDistanceM = 1500
+	anchorPosition, isListed := r.GetListedPosition(known.getAnchor())
+	if isListed && (!known.hasPosition || !known.isAbsent && anchorPosition.Distance(known.cell.getPoint()) > maxAnchorDistanceM) {
+		return anchorPosition, true
+	}
 	return known.cell.getPoint(), known.hasPosition
 }
 

@@ -45,6 +45,7 @@ const (
 // linkSelection is the state of the exchange of updates with one neighboring drone.
 type linkSelection struct {
 	isSelected        bool
+	isFloodLink       bool          // linkGraph.isFloodLink as of the latest review
 	isHolding         bool          // flagHolding of its latest update
 	hasSignalDistance bool          // linkDistance follows from the signal
 	requestEndTime    time.Duration // until which the neighbor wants the link
@@ -74,6 +75,7 @@ type updater struct {
 
 	isOwnListUrgent bool
 	listTime        time.Duration // before which the own list is replaced only if that is urgent
+	urgentListTime  time.Duration // when a list was last flooded as an urgent one
 	buffer          wire.Buffer
 	scratch         []listedLink
 }
@@ -103,6 +105,13 @@ func (u *updater) review(now time.Duration) {
 	for _, n := range u.neighbors.linkedDrones {
 		u.selectIfWanted(n, now)
 	}
+	for _, n := range u.neighbors.drones {
+		wasFloodLink := n.isFloodLink
+		// The flood link that this one replaces may have failed seconds before that was noticed.
+		if n.isFloodLink = u.isFloodLink(n.id); n.isFloodLink && !wasFloodLink && now-u.urgentListTime <= 2*reviewInterval {
+			u.queueListsSince(n, now-recentListAge)
+		}
+	}
 }
 
 func (u *updater) isWantedByEitherEnd(n *neighbor, now time.Duration) bool {
@@ -124,6 +133,7 @@ func (u *updater) selectIfWanted(n *neighbor, now time.Duration) {
 func (u *updater) selectLink(n *neighbor, now time.Duration) {
 	n.needsLists, n.isUrgentDue, n.updateTime = !u.routes.isReachable(n.id), true, now-changeInterval
 	u.neighbors.setSelected(n, true)
+	n.isFloodLink = true
 	for origin := range u.lists {
 		if l := &u.lists[origin]; l.isUrgent && now-l.receiveTime < recentListAge {
 			n.queueList(mesh.NodeID(origin), false)
@@ -147,14 +157,19 @@ func (u *updater) handleLinkUp(n *neighbor, now time.Duration) {
 	n.metrics, n.linkDistance, n.hasSignalDistance, n.requestEndTime = held.metrics, held.linkDistance, held.hasSignalDistance, held.requestEndTime
 	u.selectLink(n, now)
 	// The break may have lost the updates since the neighbor was last heard, or shortly before.
-	for origin := range u.lists {
-		if l := &u.lists[origin]; l.sequence != 0 && l.receiveTime > held.holdEndTime-holdTime-2*refreshInterval {
-			n.queueList(mesh.NodeID(origin), false)
-		}
-	}
+	u.queueListsSince(n, held.holdEndTime-holdTime-2*refreshInterval)
 	if now < held.syncEndTime {
 		n.needsLists = true
 		u.queueAllLists(n, now)
+	}
+}
+
+func (u *updater) queueListsSince(n *neighbor, since time.Duration) {
+	for origin := range u.lists {
+		if l := &u.lists[origin]; l.sequence != 0 && l.receiveTime > since {
+			n.queueList(mesh.NodeID(origin), false)
+			n.isUrgentDue = true
+		}
 	}
 }
 
@@ -199,12 +214,14 @@ func (u *updater) renewOwnList(now time.Duration) {
 	}
 }
 
-// floodList stores l, and queues it for the neighbors other than from.
+// floodList stores l, and queues it for the neighbors other than from. Beyond two hops, an ordinary list takes only the flood links.
 func (u *updater) floodList(origin mesh.NodeID, l linkList, from *neighbor, now time.Duration) {
 	isUrgent := !u.routes.isReachable(origin) || l.isUrgent && (origin == u.routes.self || u.routes.routes[origin].distance <= maxUrgentDistance)
-	u.setList(origin, l, now)
+	if u.setList(origin, l, now); isUrgent {
+		u.urgentListTime = now
+	}
 	for _, n := range u.neighbors.drones {
-		if n != from {
+		if n != from && (isUrgent || l.isUrgent || origin == u.routes.self || origin == from.id || n.isFloodLink) {
 			n.queueList(origin, isUrgent)
 		}
 	}
