@@ -112,6 +112,10 @@ type Radio struct {
 	Channels []radio.ChannelInfo
 	// GetSettings returns the configuration for one of Channels.
 	GetSettings func(channel radio.ChannelInfo) radio.Settings
+	// IsMonitoring lets a drone overhear the uploads to others.
+	IsMonitoring bool
+
+	rateCount uint8 // see Roamer.LimitRates
 }
 
 // findChannel returns the element of r.Channels with number, or nil.
@@ -134,6 +138,7 @@ func (r *Radio) configureChannel(channel *radio.ChannelInfo, limit reach) error 
 	settings := r.GetSettings(*channel)
 	settings.PowerDBm = max(settings.PowerDBm-float64(limit.backoffDB), 0)
 	settings.CoverageClass = min(settings.CoverageClass, cmp.Or(limit.coverageClass, math.MaxUint8))
+	settings.RateMask, settings.IsMonitoring = limitRateMask(settings.RateMask, r.rateCount), r.IsMonitoring
 	return r.Device.Configure(settings)
 }
 

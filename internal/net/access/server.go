@@ -43,6 +43,7 @@ type Server struct {
 	radio        Radio
 	neighborhood Neighborhood
 
+	plan       channelPlan
 	channel    *radio.ChannelInfo // present, or announced until switchTime
 	switchTime time.Duration      // mesh.Never unless a change of channel is announced
 
@@ -72,6 +73,8 @@ type Server struct {
 func NewServer(environment *mesh.Environment, accessRadio Radio, neighborhood Neighborhood, droneCount int) (*Server, error) {
 	s := &Server{environment: environment, radio: accessRadio, neighborhood: neighborhood, switchTime: mesh.Never, refusalTime: mesh.Never, boostEndTime: mesh.Never, nextSurveyTime: environment.Clock.Now(), startTime: environment.Clock.Now()}
 	s.channel = &s.radio.Channels[selectFirstChannel(environment.Self.ID.Index(), droneCount, len(s.radio.Channels))]
+	s.plan = newChannelPlan(&s.radio, s.startTime)
+	s.channel = s.plan.selectChannel(s.channel, neighborhood.GetMotion(), s.startTime)
 	s.fullGossipEndTime = s.startTime + startDuration
 	s.callerEndTime, s.tableTime = s.startTime+fullPowerTime, s.startTime
 	return s, s.radio.configureChannel(s.channel, reach{})
@@ -100,6 +103,7 @@ func (s *Server) Tick() {
 	if now >= s.nextSurveyTime {
 		s.nextSurveyTime = now + surveyInterval
 		s.sampleSurvey()
+		s.followMap(now)
 		s.measureClients(now)
 		s.updateReach(now)
 	}

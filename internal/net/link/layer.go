@@ -72,6 +72,8 @@ type localNode struct {
 	self           mesh.NodeID
 	isDirect       bool
 
+	overheardHandler func(data []byte)
+
 	meshFilter     MeshFilter
 	isMeshFiltered bool // a beacon has shown that the mesh channel is shared
 
@@ -93,6 +95,8 @@ type localNode struct {
 
 	packet []byte // scratch for the packet under construction
 	nonce  [nonceBytes]byte
+
+	bodyPrefix [maxBodyPrefixBytes]byte // scratch of sealPacket
 }
 
 func (l *localNode) countEvent(name string) { l.environment.Counters[name]++ }
@@ -261,6 +265,10 @@ func (l *Layer) GetControlBytesPerSecond(kind Interface) float64 {
 }
 
 func (l *Layer) receivePacket(packet radio.Packet) {
+	if packet.Overheard != 0 {
+		l.receiveOverheard(packet.Data)
+		return
+	}
 	if len(packet.Data) > 0 && packet.Data[0]&DirectFlag != 0 {
 		if l.receiveDirect != nil {
 			l.receiveDirect(packet)
@@ -270,7 +278,7 @@ func (l *Layer) receivePacket(packet radio.Packet) {
 	isValid := false
 	if len(packet.Data) > 0 {
 		switch packet.Data[0] {
-		case packetData:
+		case packetData, packetOverhearable:
 			isValid = l.handshaker.receiveData(&packet)
 		case packetCall:
 			isValid = l.receiveCall(&packet)

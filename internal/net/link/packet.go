@@ -21,6 +21,7 @@ const (
 	packetSolicitation               // sender (4), and in a broadcast the solicited drone (4)
 	packetBulletin                   // a signed enrollment or revocation
 	packetCall                       // destination (4), a packetData; it is broadcast
+	packetOverhearable               // as packetData, with the length of the body without its frames (1) and those frames before the sealed part
 )
 
 const (

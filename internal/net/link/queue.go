@@ -33,6 +33,7 @@ type datagram struct {
 	class          mesh.Class
 	isBeacon       bool
 	isRedundant    bool   // from SendRedundantly
+	isOverhearable bool   // from SendOverhearable
 	isRerouted     bool   // by Handler.HandleStalled, so the link sends it no more
 	isCollected    bool   // by collectDatagrams
 	id             uint32 // of a fragmented datagram

@@ -87,6 +87,7 @@ func (n *Neighbor) sealAndSend(packet []byte, flags byte, content *segment, addr
 		return 0
 	}
 	s.packetNumber++
+	framesOffset := len(packet) + segmentHeaderBytes
 	if content != nil {
 		flags |= flagSegment
 		packet = content.appendTo(packet)
@@ -95,7 +96,7 @@ func (n *Neighbor) sealAndSend(packet []byte, flags byte, content *segment, addr
 		flags |= flagBeaconRequest
 	}
 	packet[dataHeaderBytes] = flags
-	packet = s.sealer.Seal(packet[:dataHeaderBytes], l.makeNonce(s.packetNumber), packet[dataHeaderBytes:], packet[:dataHeaderBytes])
+	packet = s.sealPacket(packet, framesOffset, content.isOverhearable())
 	marking.ControlBytes = min(marking.ControlBytes, len(packet))
 	if address == radio.BroadcastMesh || address == radio.BroadcastThird {
 		packet = append(appendSenderHeader(nil, packetCall, n.Peer.ID), packet...)
@@ -125,9 +126,8 @@ func (s *session) receivePacket(packet *radio.Packet) bool {
 	if s.opener == nil || !s.replay.isFresh(number) {
 		return false
 	}
-	plaintext, err := s.opener.Open(data[dataHeaderBytes:dataHeaderBytes], n.local.makeNonce(number), data[dataHeaderBytes:], data[:dataHeaderBytes])
 	var content body
-	if err != nil || !content.decode(plaintext) {
+	if !s.openPacket(data, number, &content) {
 		return false
 	}
 	if s == n.candidate {

@@ -5,8 +5,8 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/wire"
 )
 
-// chunkBytes leaves space in one packet for the message type, the stream ID and the chunk index.
-const chunkBytes = mesh.PacketPayloadBytes - 1 - 4 - 3
+// chunkBytes leaves space in one packet for the message type, the stream ID, the chunk index and the tag of a Seal.
+const chunkBytes = mesh.PacketPayloadBytes - 1 - 4 - 3 - sealTagBytes
 
 // Blob is a byte string whose chunks may still be arriving. Several streams may fill it and forward
 // it at the same time.
@@ -16,6 +16,11 @@ type Blob struct {
 	arrivals    []int32 // indexes of the present chunks in arrival order
 	prefixCount int     // chunks before the first absent one
 	onComplete  func()
+
+	// unverified holds the overheard chunks. They become present together, once the whole blob has expectedDigest.
+	unverified      wire.Bitmap // nil unless a digest is expected
+	unverifiedCount int         // of those that are not present
+	expectedDigest  digest
 }
 
 // NewBlob returns an empty blob of sizeBytes, which must be positive. onComplete is called when the
@@ -58,7 +63,9 @@ func (b *Blob) GetPrefixBytes() int { return min(b.prefixCount*chunkBytes, len(b
 func (b *Blob) IsComplete() bool { return len(b.arrivals) == b.getChunkCount() }
 
 // GetMissingBytes returns the size of the absent chunks, rounded up to whole chunks.
-func (b *Blob) GetMissingBytes() int { return (b.getChunkCount() - len(b.arrivals)) * chunkBytes }
+func (b *Blob) GetMissingBytes() int {
+	return (b.getChunkCount() - len(b.arrivals) - b.unverifiedCount) * chunkBytes
+}
 
 func (b *Blob) getChunkCount() int { return (len(b.data) + chunkBytes - 1) / chunkBytes }
 
@@ -81,7 +88,55 @@ func (b *Blob) putChunk(index int, chunk []byte) {
 	}
 	copy(b.getChunk(index), chunk)
 	b.markPresent(index)
+	if b.unverified.Has(index) {
+		b.unverifiedCount--
+	}
+	b.checkCompletion()
+}
+
+func (b *Blob) expectDigest(expected digest) {
+	if b.unverified == nil {
+		b.unverified, b.expectedDigest = wire.NewBitmap(b.getChunkCount()), expected
+	}
+}
+
+func (b *Blob) acceptsUnverified(index int) bool {
+	return b.unverified != nil && index < b.getChunkCount() && !b.present.Has(index) && !b.unverified.Has(index)
+}
+
+// putUnverified stores an overheard chunk for which acceptsUnverified holds, unless it has the wrong length.
+func (b *Blob) putUnverified(index int, chunk []byte) {
+	if len(chunk) == len(b.getChunk(index)) {
+		copy(b.getChunk(index), chunk)
+		b.unverified.Add(index)
+		b.unverifiedCount++
+		b.checkCompletion()
+	}
+}
+
+// checkCompletion follows each new chunk. A wrong digest discards all overheard chunks, and the blob takes no more of them.
+func (b *Blob) checkCompletion() {
+	if b.GetMissingBytes() > 0 {
+		return
+	}
+	if b.unverifiedCount > 0 && computeDigest(b.data) == b.expectedDigest {
+		for index := range b.getChunkCount() {
+			if !b.present.Has(index) {
+				b.markPresent(index)
+			}
+		}
+	}
+	b.unverified, b.unverifiedCount = nil, 0
 	if b.IsComplete() {
 		b.onComplete()
 	}
+}
+
+// appendReceived appends the bitmap of the present and the unverified chunks.
+func (b *Blob) appendReceived(buffer wire.Buffer) wire.Buffer {
+	buffer = append(buffer, b.present...)
+	for offset, bits := range b.unverified {
+		buffer[len(buffer)-len(b.present)+offset] |= bits
+	}
+	return buffer
 }

@@ -22,6 +22,8 @@ type Incoming struct {
 	isClosed             bool
 	isShared             bool // see Manager.IsShared
 	receivedCount        int  // one more than the highest index of a received chunk
+	upload               upload
+	listener             listener
 	grant
 }
 
@@ -93,20 +95,27 @@ func (m *Manager) handleProbe(source mesh.NodeID, stream StreamID, round int) {
 		return
 	}
 	incoming.heardAt = m.environment.Clock.Now()
+	m.startIncoming(incoming, incoming.heardAt) // the probe may arrive together with the stream's announcement
 	// While chunks still arrive, the missing ones are probably queued at a relay.
 	if incoming.blob.IsComplete() || round != 0 && incoming.heardAt-incoming.chunkAt >= statusInterval/2 {
 		m.sendStatus(incoming, round, mesh.ClassUrgent)
 	}
 }
 
-func (m *Manager) reportProgress(i *Incoming, now time.Duration) {
+func (m *Manager) startIncoming(i *Incoming, now time.Duration) {
 	if !i.isStarted {
 		i.isStarted, i.statusAt = true, now
 		if i.isShared {
 			i.statusAt += SharedStatusInterval
 		}
 		m.applyEarlyChunks(i)
+		m.applyRecentChunks(i)
 	}
+}
+
+func (m *Manager) reportProgress(i *Incoming, now time.Duration) {
+	m.startIncoming(i, now)
+	m.reportOverheard(i, now)
 	if i.isCompletionReported {
 		return
 	}
@@ -128,9 +137,9 @@ func (m *Manager) applyEarlyChunks(i *Incoming) {
 }
 
 func (m *Manager) sendStatus(i *Incoming, round int, class mesh.Class) {
-	message := m.beginMessage(typeStatus, i.id).Size(round).Bool(i.blob.IsComplete()).Size(i.getGrantedCount())
+	message := m.beginMessage(typeStatus, i.id).Size(round).Bool(i.blob.IsComplete()).Size(i.getGrantedCount()).Byte(i.upload.rateCount)
 	if round != 0 {
-		message = append(message, i.blob.present...)
+		message, i.listener.reportAt = i.blob.appendReceived(message), mesh.Never
 	}
 	m.sendMessage(i.source, class, message)
 }

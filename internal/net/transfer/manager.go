@@ -16,10 +16,11 @@ import (
 )
 
 const (
-	typeChunk  byte = iota + 1
-	typeProbe       // the sender is alive; optionally asks which chunks are missing
-	typeStatus      // the receiver is alive; says which chunks it has, and how many may be sent
-	typeParity      // a row of parity over the last chunks
+	typeChunk       byte = iota + 1
+	typeProbe            // the sender is alive; optionally asks which chunks are missing
+	typeStatus           // the receiver is alive; says which chunks it has, and how many may be sent
+	typeParity           // a row of parity over the last chunks
+	typeSealedChunk      // a chunk under the stream's Seal, which other drones may overhear
 )
 
 const (
@@ -53,6 +54,12 @@ type Manager struct {
 	backoff      backoff
 	uploadRate   rateMeter
 	wasShared    bool // see IsShared
+
+	monitor     mesh.Monitor  // nil without overhearing
+	recent      []recentChunk // a ring, whose newest element is at recentIndex
+	recentIndex int
+	plaintext   [chunkBytes]byte // scratch
+
 	// Navigator is nil on a node without GPS.
 	Navigator geo.Navigator
 	// ExtraBackoff lengthens the window from which the backoff before each grant is drawn.
@@ -78,6 +85,7 @@ func (m *Manager) Tick() {
 	now := m.environment.Clock.Now()
 	m.outgoing = slices.DeleteFunc(m.outgoing, func(o *Outgoing) bool { return o.isClosed })
 	m.incoming = slices.DeleteFunc(m.incoming, func(i *Incoming) bool { return i.isClosed })
+	m.limitRates()
 	overtakenBefore := -mesh.Never
 	for index, outgoing := range m.outgoing {
 		isYielding := outgoing.startedAt < overtakenBefore
@@ -160,6 +168,8 @@ func (m *Manager) handleDatagram(origin mesh.Peer, payload []byte) {
 	switch messageType {
 	case typeChunk:
 		m.handleChunk(origin.ID, stream, argument, reader.Rest())
+	case typeSealedChunk:
+		m.handleSealedChunk(origin.ID, stream, argument, reader.Rest())
 	case typeParity:
 		m.handleParity(origin.ID, stream, argument, reader.Rest())
 	case typeProbe:

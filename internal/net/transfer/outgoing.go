@@ -54,6 +54,8 @@ type Outgoing struct {
 	heardAt     time.Duration
 	isDelivered bool
 	isClosed    bool
+	upload      upload
+	complement  complement
 }
 
 // Send starts streaming blob, complete or not, to destination. Streams that share a next hop or a
@@ -113,7 +115,7 @@ func (o *Outgoing) hasSendableChunk() bool {
 	if first := o.predecessor; first != nil && !first.isClosed && first.cursor < first.blob.getChunkCount() {
 		return false
 	}
-	return len(o.repairs) > 0 || o.cursor < min(len(o.blob.arrivals), o.grantedCount)
+	return len(o.repairs) > 0 || !o.complement.isAwaitingReport && o.cursor < min(len(o.blob.arrivals), o.grantedCount)
 }
 
 // needsWholeRadio reports whether the older streams with later due times should pause for o. A radio grants
@@ -128,6 +130,7 @@ func (m *Manager) needsWholeRadio(o *Outgoing, now time.Duration) bool {
 }
 
 func (m *Manager) pumpChunks(o *Outgoing, now time.Duration, isYielding bool) {
+	m.advanceComplement(o, now)
 	if !isYielding && o.hasSendableChunk() && !m.awaitSlot(o, now) && m.isBurstDue(o, now) {
 		m.queueChunks(o, now)
 	}
@@ -205,6 +208,9 @@ func (m *Manager) sendProbe(o *Outgoing, now time.Duration) {
 }
 
 func (m *Manager) sendChunk(o *Outgoing, index int32) bool {
+	if o.upload.rateCount != 0 {
+		return m.sendSealedChunk(o, int(index))
+	}
 	message := append(m.beginMessage(typeChunk, o.ID).Size(int(index)), o.blob.getChunk(int(index))...)
 	return m.sendMessage(o.destination, o.Class, message)
 }
@@ -222,8 +228,18 @@ func (m *Manager) handleStatus(source mesh.NodeID, stream StreamID, round int, r
 		return
 	}
 	o.grantedCount = max(o.grantedCount, reader.Size())
+	if rateCount := reader.Byte(); o.upload.cipher != nil {
+		o.upload.rateCount = rateCount
+	}
 	present := wire.Bitmap(reader.Rest())
-	if round != o.round || len(present) != len(o.blob.present) || !m.environment.TryRetry(mesh.ClassUrgent) {
+	if round != o.round || len(present) != len(o.blob.present) {
+		return
+	}
+	if o.complement.isAwaitingReport {
+		o.complement.reported = slices.Clone(present)
+		return
+	}
+	if !m.environment.TryRetry(mesh.ClassUrgent) {
 		return
 	}
 	repairLimit := firstRepairCount << min(o.round-1, maxRepairDoublings)

@@ -30,7 +30,10 @@ func newAccessRadio(self mesh.NodeID, devices []radio.Device, tuning WiFiTuning)
 		// Handhelds do not hear each other, so RTS and CTS protect their frames, except for those that are hardly longer than an RTS.
 		overrides.RTSThresholdBytes = cmp.Or(overrides.RTSThresholdBytes, handheldRTSThresholdBytes)
 	}
-	accessRadio := &access.Radio{Device: devices[index], Channels: devices[index].ListChannels(), GetSettings: overrides.getAccessSettings}
+	accessRadio := &access.Radio{
+		Device: devices[index], Channels: devices[index].ListChannels(), GetSettings: overrides.getAccessSettings,
+		IsMonitoring: self.IsDrone() && !tuning.DisableOverhearing,
+	}
 	if overrides.Channel != 0 {
 		accessRadio.Channels = slices.DeleteFunc(accessRadio.Channels, func(channel radio.ChannelInfo) bool { return channel.Number != overrides.Channel })
 	}

@@ -92,6 +92,9 @@ func NewStack(config Config) (*Stack, error) {
 	})
 	transfers := transfer.NewManager(config.Environment, router)
 	transfers.DisableParity, transfers.Navigator = config.Tuning.Link.DisableParity, config.Navigator
+	if accessRadio != nil && !config.Tuning.WiFi.DisableOverhearing {
+		transfers.SetMonitor(router)
+	}
 	return &Stack{
 		Keyring: config.Keyring, bulletins: bulletins, Link: links, Direct: directLinks, Router: router, Transfers: transfers,
 		environment: config.Environment, store: config.Store, thirdRadio: third, nextDiskCheckAt: config.Environment.Clock.Now(),

@@ -6,6 +6,9 @@ type WiFiTuning struct {
 	Access   DeviceTuning `yaml:"access"` // of a drone
 	Mesh     DeviceTuning `yaml:"mesh"`
 	Third    DeviceTuning `yaml:"third"`
+	// DisableOverhearing makes a drone forward every input in full, and spares it the packets for other drones. It is off because
+	// that doubles the bytes between drones. Turn it on to measure a swarm whose drivers cannot monitor (journal/overhearing.md).
+	DisableOverhearing bool `yaml:"disable_overhearing"`
 }
 
 // DeviceTuning overrides fields of radio.Settings. A zero field keeps its default.

@@ -129,7 +129,10 @@ type Upload struct {
 	Partner   mesh.NodeID
 	// IsDirect means that the origin also sends Stream to the partner, so this drone does not forward it.
 	IsDirect bool
-	DueAt    time.Duration
+	// Overhearing is zero unless the partner can overhear Stream, which needs the origin's Seal.
+	Overhearing mesh.Overhearing
+	Seal        transfer.Seal
+	DueAt       time.Duration
 	// Attempt counts the origin's uploads of the item from 1. The assignment of a later one supersedes the earlier ones.
 	Attempt uint64
 	// ReplacesPartner pairs with Partner even if this drone already has a confirmed copy.
@@ -150,12 +153,16 @@ func (m *Manager) AddUpload(upload Upload) (*Copy, error) {
 		m.reserveBody(c, upload.SizeBytes)
 	}
 	c.dueAt = upload.DueAt
-	m.acceptStream(c, upload.Origin, upload.Stream)
+	incoming := m.acceptStream(c, upload.Origin, upload.Stream)
 	if !c.IsConfirmed() || upload.ReplacesPartner || c.isDormant {
 		c.assignment.generation = max(c.assignment.generation, getBaseGeneration(upload.Attempt))
-		if partner := m.assignPartner(c, upload.Partner); upload.IsDirect && !c.IsComplete() {
-			m.sendOfferRecord(c, partner, 0, bodyFromOrigin, upload.Stream)
-		} else {
+		switch partner := m.assignPartner(c, upload.Partner); {
+		case upload.IsDirect && !c.IsComplete():
+			m.sendOfferRecord(c, partner, 0, bodyFromOrigin, upload.Stream, transfer.Audible{})
+		case isNew && upload.Overhearing.Share > 0 && upload.Seal != transfer.Seal{}:
+			incoming.RequestSealing(upload.Seal, upload.Overhearing.RateCount)
+			m.sendOverheardOffer(c, partner, transfer.Audible{Stream: upload.Stream, Seal: upload.Seal})
+		default:
 			m.sendOffer(c, partner, 0)
 		}
 	}

@@ -100,6 +100,7 @@ const (
 	bodyInline     bodySource = iota
 	bodyFromSender            // as a stream from the offering drone
 	bodyFromOrigin            // as a stream from the item's origin
+	bodyOverheard             // from the origin's upload to the offering drone, which streams the rest
 )
 
 // offer is a state together with its item.
@@ -109,6 +110,7 @@ type offer struct {
 	source    bodySource
 	sizeBytes int
 	stream    transfer.StreamID
+	audible   transfer.Audible // of bodyOverheard
 }
 
 func readOffer(reader *wire.Reader) offer {
@@ -121,6 +123,9 @@ func readOffer(reader *wire.Reader) offer {
 		return o
 	}
 	o.sizeBytes, o.stream = reader.Size(), transfer.StreamID(reader.Uint())
+	if o.source == bodyOverheard {
+		o.audible = transfer.Audible{Stream: transfer.StreamID(reader.Uint()), Seal: transfer.ReadSeal(reader)}
+	}
 	if o.sizeBytes == 0 || o.sizeBytes > maxBodyBytes {
 		reader.Fail()
 	}

@@ -108,7 +108,9 @@ func (r *replicator) handleOffer(origin mesh.Peer, offered *offer) {
 		if offered.source == bodyFromOrigin {
 			source = c.Origin
 		}
-		r.acceptStream(c, source, offered.stream)
+		if incoming := r.acceptStream(c, source, offered.stream); offered.source == bodyOverheard {
+			incoming.Overhear(offered.audible)
+		}
 	}
 	r.applyState(c, origin, &offered.state)
 	switch {

@@ -83,7 +83,7 @@ func (t *copyTable) sendOffer(c *Copy, h *holder, flags stateFlags) {
 	h.outgoing.Close()
 	if c.IsComplete() && c.isInline() {
 		h.outgoing = nil
-		t.sendOfferRecord(c, h, flags, bodyInline, 0)
+		t.sendOfferRecord(c, h, flags, bodyInline, 0, transfer.Audible{})
 		return
 	}
 	dueAt, class := c.dueAt, mesh.ClassBulk
@@ -94,16 +94,27 @@ func (t *copyTable) sendOffer(c *Copy, h *holder, flags stateFlags) {
 	}
 	h.outgoing = t.config.Transfers.Send(h.ID, c.getBlob(), dueAt)
 	h.outgoing.Class = class
-	t.sendOfferRecord(c, h, flags, bodyFromSender, h.outgoing.ID)
+	t.sendOfferRecord(c, h, flags, bodyFromSender, h.outgoing.ID, transfer.Audible{})
 }
 
-func (t *copyTable) sendOfferRecord(c *Copy, h *holder, flags stateFlags, source bodySource, stream transfer.StreamID) {
+// sendOverheardOffer is sendOffer for a body whose upload h can overhear.
+func (t *copyTable) sendOverheardOffer(c *Copy, h *holder, audible transfer.Audible) {
+	h.outgoing.Close()
+	h.outgoing = t.config.Transfers.Send(h.ID, c.getBlob(), c.dueAt)
+	h.outgoing.AwaitReport()
+	t.sendOfferRecord(c, h, 0, bodyOverheard, h.outgoing.ID, audible)
+}
+
+func (t *copyTable) sendOfferRecord(c *Copy, h *holder, flags stateFlags, source bodySource, stream transfer.StreamID, audible transfer.Audible) {
 	current := t.describeCopy(c, c.getClassToward(h.ID), flags)
 	record := c.appendPredecessors(current.appendView(c.appendEnvelope(t.scratch[:0].Byte(typeOffer))).Byte(byte(source)).Bool(c.IsUrgent))
 	if source == bodyInline {
 		record = record.Bytes(c.Body)
 	} else {
 		record = record.Size(len(c.getBlob().GetData())).Uint(uint64(stream))
+	}
+	if source == bodyOverheard {
+		record = audible.Seal.AppendTo(record.Uint(uint64(audible.Stream)))
 	}
 	t.sendRecord(h.ID, current.class, record)
 	h.queryAt = t.getNow() + t.getConfirmationDelay(c, h)

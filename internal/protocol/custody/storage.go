@@ -61,12 +61,13 @@ func (s *copyStore) reserveBody(c *Copy, sizeBytes int) {
 }
 
 // acceptStream adds a source for the body. If the body is complete, the sender learns that at once.
-func (s *copyStore) acceptStream(c *Copy, source mesh.NodeID, stream transfer.StreamID) {
+func (s *copyStore) acceptStream(c *Copy, source mesh.NodeID, stream transfer.StreamID) *transfer.Incoming {
 	if len(c.incoming) == maxIncomingStreams {
 		c.incoming[0].Close()
 		c.incoming = c.incoming[1:]
 	}
 	c.incoming = append(c.incoming, s.config.Transfers.Accept(source, stream, c.getBlob()))
+	return c.incoming[len(c.incoming)-1]
 }
 
 func (c *Copy) getBlob() *transfer.Blob {

@@ -31,7 +31,7 @@ type bidder struct {
 // planJob finds the cheapest plan that the admission rule accepts.
 func (b *bidder) planJob(id ID, s *specification, accessLinks []accessLink) *planner {
 	now, requester := b.getNow(), id.Requester.ID
-	p := &planner{bidder: b, specification: s, accessLinks: accessLinks, radioFactor: 1, best: bid{attempt: s.attempt, finish: time.Second}}
+	p := &planner{bidder: b, specification: s, requester: requester, accessLinks: accessLinks, radioFactor: 1, best: bid{attempt: s.attempt, finish: time.Second}}
 	access, isLinked := b.network.GetLink(requester)
 	p.best.refusal = getCustodyRefusal(b.config.Custody.CheckAdmission(&custody.Item{Protocol: mesh.ProtocolJob, Origin: requester, Destination: requester}, s.sizeBytes))
 	switch {

@@ -53,11 +53,12 @@ func (s *specification) getStreamDueTime(now time.Duration) time.Duration {
 
 // transferPlan is the predicted arrival of an input at one drone.
 type transferPlan struct {
-	finish   time.Duration
-	airtime  time.Duration // of the slowest link, if nothing else used it
-	cost     time.Duration // the delay to later jobs
-	backlog  time.Duration // of the busiest radio that it passes
-	survival float64
+	finish      time.Duration
+	airtime     time.Duration // of the slowest link, if nothing else used it
+	cost        time.Duration // the delay to later jobs
+	backlog     time.Duration // of the busiest radio that it passes
+	survival    float64
+	overhearing mesh.Overhearing // of the upload, by the drone that gets this copy
 }
 
 // planner evaluates the placements of one job whose upload would enter the swarm at this drone. One of
@@ -65,6 +66,7 @@ type transferPlan struct {
 type planner struct {
 	*bidder
 	*specification
+	requester         mesh.NodeID
 	own               load
 	estimate, half    Estimate // on this drone
 	accessLinks       []accessLink
@@ -121,7 +123,7 @@ func (p *planner) findAccessLink(drone mesh.NodeID) (link accessLink, isFound bo
 func (p *planner) predictUpload(drone *load, link accessLink, precedingBytes int) transferPlan {
 	finish, cost := drone.access.predictTransfer(p.sizeBytes)
 	finish = max(finish, getTransferTime(precedingBytes+p.sizeBytes, link.bytesPerSecond))
-	return transferPlan{finish, getTransferTime(p.sizeBytes, link.bytesPerSecond), cost, drone.access.backlog, link.survival}
+	return transferPlan{finish: finish, airtime: getTransferTime(p.sizeBytes, link.bytesPerSecond), cost: cost, backlog: drone.access.backlog, survival: link.survival}
 }
 
 // predictForward returns the copy that this drone would forward to n while the upload arrives.

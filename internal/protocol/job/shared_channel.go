@@ -17,6 +17,8 @@ const (
 	// A copy over one kilometer costs idleDistanceCost, plus busyDistanceCost times the busy share of its channel. That grows with the
 	// square of the distance. A weaker signal loses more frames to other senders, which the rate of an idle link does not show.
 	idleDistanceCost, busyDistanceCost = 80 * time.Millisecond, 800 * time.Millisecond
+	// uploadAirtimeWeight does the same for the airtime that an upload loses by a rate that the partner can overhear.
+	uploadAirtimeWeight = 6
 	// minPartnerSilence is the least silence after which a suspect partner is replaced.
 	minPartnerSilence = 120 * time.Millisecond
 	// maxSharedQueryTime bounds how long before RefusalTimeout the last forecast is requested. A slow link would otherwise
@@ -43,10 +45,13 @@ func (d *taskTable) getCopyCost(link *mesh.Link, sizeBytes int) time.Duration {
 func (p *planner) predictSharedForward(n *neighbor) transferPlan {
 	pendingBytes := p.transfers.GetPendingBytes(func(peer mesh.NodeID) bool { return peer == n.link.Peer.ID })
 	lastBurst := n.link.GetAirtime(min(p.sizeBytes, standardInputBytes/4))
+	copyCost, sizeBytes := p.getCopyCost(n.link, p.sizeBytes), float64(max(p.sizeBytes, 1))
+	overhearing := p.transfers.PredictOverhearing(p.requester, n.link.Peer.ID, p.sizeBytes, copyCost.Seconds()/uploadAirtimeWeight/sizeBytes)
+	cost := scaleDuration(copyCost, 1-overhearing.Share) + scaleDuration(time.Second, uploadAirtimeWeight*overhearing.ExtraSecondsPerByte*sizeBytes)
 	return transferPlan{
 		finish:  max(p.upload.finish+lastBurst, n.link.GetAirtime(pendingBytes+p.sizeBytes)) + n.link.RoundTrip/2,
 		airtime: max(p.upload.airtime+lastBurst, n.link.GetAirtime(p.sizeBytes)),
-		backlog: p.upload.backlog, cost: p.getCopyCost(n.link, p.sizeBytes), survival: 1,
+		backlog: p.upload.backlog, cost: cost, survival: 1, overhearing: overhearing,
 	}
 }
 

@@ -22,6 +22,7 @@ type start struct {
 	specification
 	stream                transfer.StreamID
 	accessLinks           []accessLink
+	seal                  transfer.Seal
 	receivedAt, expiresAt time.Duration
 }
 
@@ -38,7 +39,7 @@ func (w *Worker) handleStart(received *start) {
 	now := w.getNow()
 	w.bidder.throttle.startGap = 0
 	if !w.transfers.IsShared(received.id.Requester.ID) || received.isUrgent || received.isAdmitted || w.tasks.Has(received.id) {
-		w.admitJob(received.id, &received.specification, received.stream, received.accessLinks)
+		w.admitJob(received)
 		return
 	}
 	// A long upload is judged by its progress, so it needs only a part of uploadWithin.
@@ -76,5 +77,5 @@ func (w *Worker) serveStarts(now time.Duration) {
 	}
 	w.starts = slices.DeleteFunc(w.starts, func(s *start) bool { return s == first })
 	first.remaining, first.uploadWithin = first.remaining-(now-first.receivedAt), first.uploadWithin-(now-first.receivedAt)
-	w.admitJob(first.id, &first.specification, first.stream, first.accessLinks)
+	w.admitJob(first)
 }

@@ -41,7 +41,8 @@ func (r *Requester) startUpload(job *openJob, now time.Duration) {
 	}
 	job.addDrone(job.ingress)
 	job.Ticket.setReason(ReasonUploadTimeout, 0)
-	r.sendMessage(job.ingress, appendCandidates(s.appendTo(r.beginMessage(typeStart, job.ID)).Uint(uint64(job.upload.ID)), candidates))
+	seal := r.transfers.CreateSeal(job.upload)
+	r.sendMessage(job.ingress, appendCandidates(seal.AppendTo(s.appendTo(r.beginMessage(typeStart, job.ID)).Uint(uint64(job.upload.ID))), candidates))
 }
 
 // handlePlacement takes the ingress drone's answer to the start of the current attempt.

@@ -344,7 +344,7 @@ func (w *Worker) handleRequesterMessage(incarnation mesh.Incarnation, messageTyp
 			w.sendMessage(id.Requester.ID, best.appendTo(w.beginMessage(typeBid, id)))
 		}
 	case messageType == typeStart:
-		received := &start{id: id, specification: readSpecification(reader), stream: transfer.StreamID(reader.Uint()), accessLinks: readAccessLinks(reader)}
+		received := &start{id: id, specification: readSpecification(reader), stream: transfer.StreamID(reader.Uint()), seal: transfer.ReadSeal(reader), accessLinks: readAccessLinks(reader)}
 		if reader.Err() == nil {
 			w.handleStart(received)
 		}
@@ -435,14 +435,15 @@ func (w *Worker) getPathDelay(requester, holder mesh.NodeID) time.Duration {
 }
 
 // admitJob plans the job again, now that the requester has chosen this drone, and reserves the plan.
-func (w *Worker) admitJob(id ID, s *specification, stream transfer.StreamID, accessLinks []accessLink) {
+func (w *Worker) admitJob(started *start) {
+	id, s, stream := started.id, &started.specification, started.stream
 	existing := w.tasks.Get(id)
 	_, mayBeFinished := w.sendTombstone(id, mesh.MaxPayloadBytes)
 	if mayBeFinished || existing != nil && existing.token.attempt >= s.attempt {
 		return
 	}
 	now, requester := w.getNow(), id.Requester.ID
-	p := w.bidder.planJob(id, s, accessLinks)
+	p := w.bidder.planJob(id, s, started.accessLinks)
 	plan := p.best
 	if plan.refusal == "" {
 		h := header{id, *s, token{attempt: s.attempt, drone: plan.holder}, p.second.finish, p.second.airtime}
@@ -451,6 +452,7 @@ func (w *Worker) admitJob(id ID, s *specification, stream transfer.StreamID, acc
 			Item:      custody.Item{ID: id.String(), Protocol: mesh.ProtocolJob, Origin: requester, Destination: requester, Class: mesh.ClassUrgent, Header: h.encode()},
 			SizeBytes: s.sizeBytes, Stream: stream, Partner: plan.holder + plan.standby - w.self, IsDirect: plan.isDirect, DueAt: s.getStreamDueTime(now),
 			Attempt: s.attempt, ReplacesPartner: !w.offersKind(s.kind) || existing != nil && w.reporter.isBlocked(existing, now),
+			Overhearing: p.second.overhearing, Seal: started.seal,
 		}
 		if c, err := w.config.Custody.AddUpload(upload); err != nil {
 			plan.refusal = getCustodyRefusal(err)

@@ -199,18 +199,6 @@ func TestDistantHandheldFindsADroneThatHasReducedItsPower(t *testing.T) {
 	}
 }
 
-// displacedNavigator reports a position that is wrong by offset.
-type displacedNavigator struct {
-	geo.Navigator
-	offset geo.Point
-}
-
-func (n displacedNavigator) GetFix() geo.Fix {
-	fix := n.Navigator.GetFix()
-	fix.Position = fix.Position.Add(n.offset)
-	return fix
-}
-
 func TestHandheldWithAWrongPositionUploads(t *testing.T) {
 	f := newAccessFixture(t, 3000, "{name: fleet, count: 4, speed_mps: [0, 0], region: [0, 0, 200, 200]}",
 		"{name: distant, count: 1, placement: {kind: point, at: [1100, 100], radius_m: 1}}",
@@ -218,7 +206,7 @@ func TestHandheldWithAWrongPositionUploads(t *testing.T) {
 			if id.IsDrone() {
 				return navigator
 			}
-			return displacedNavigator{navigator, geo.Point{X: -1000}}
+			return displacedNavigator{navigator, func() geo.Point { return geo.Point{X: -1000} }}
 		})
 	f.Run(5 * time.Second)
 	f.requireSuccesses(f.submitStandardJobs(3, time.Second, standardDeadline))

@@ -35,11 +35,14 @@ radio: {wifi: {profile: %s}}
 }
 
 func TestLightLoadFinishesOnEachWiFiProfile(t *testing.T) {
+	const events = "events: [{at_s: 1, kind: kill, drone: {random: 1}, label: lost}, {at_s: 2, kind: restart, drone: lost}]\n"
 	for _, profile := range hardware.ListProfileNames() {
-		result := runOnWiFi(t, profile, 4, 1, "events: [{at_s: 1, kind: kill, drone: {random: 1}, label: lost}, {at_s: 2, kind: restart, drone: lost}]")
-		require.Empty(t, result.Violations, profile)
-		assert.Equal(t, result.Jobs.Offered, result.Jobs.Succeeded, profile)
-		assert.Equal(t, result.Messages.Offered, result.Messages.Delivered, profile)
+		result := runOnWiFi(t, profile, 4, 1, events+"tuning: {wifi: {disable_overhearing: true}}") // so that near drones use different channels
+		for _, run := range []*report.Report{result, runOnWiFi(t, profile, 4, 1, events)} {
+			require.Empty(t, run.Violations, profile)
+			assert.Equal(t, run.Jobs.Offered, run.Jobs.Succeeded, profile)
+			assert.Equal(t, run.Messages.Offered, run.Messages.Delivered, profile)
+		}
 		assert.GreaterOrEqual(t, len(result.Air.Channels), 4, "%s: the mesh, and at least three access channels", profile)
 		channel := result.Air.Channels[slices.IndexFunc(result.Air.Channels, func(c report.AirChannel) bool { return len(c.Drones) == 4 })] // the mesh
 		assert.InDelta(t, float64(channel.Airtime), float64(channel.MeanBusyFraction), float64(channel.Airtime/3), "%s: the drones hear almost every frame", profile)

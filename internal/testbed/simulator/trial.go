@@ -8,6 +8,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
@@ -44,7 +45,8 @@ type trial struct {
 	counters mesh.Counters
 	network  networkFaults
 
-	faultKinds []faultKind // of the trial's radio model
+	faultKinds     []faultKind // of the trial's radio model
+	positionErrors map[mesh.NodeID]geo.Point
 
 	dataLossDrone       mesh.NodeID
 	faultsEndAt         time.Duration
@@ -62,7 +64,7 @@ type trial struct {
 func RunTrial(seed uint64, log io.Writer) TrialResult { return runTrial(seed, log, false) }
 
 func runTrial(seed uint64, log io.Writer, hasWiFi bool) (result TrialResult) {
-	t := &trial{random: rand.New(rand.NewPCG(seed, trialSeedStream)), log: log, counters: mesh.Counters{}, faultKinds: faultKinds}
+	t := &trial{random: rand.New(rand.NewPCG(seed, trialSeedStream)), log: log, counters: mesh.Counters{}, faultKinds: faultKinds, positionErrors: map[mesh.NodeID]geo.Point{}}
 	defer func() {
 		if value := recover(); value != nil {
 			result = TrialResult{Seed: seed, Violations: []string{fmt.Sprintf("panic: %v\n%s", value, debug.Stack())}}

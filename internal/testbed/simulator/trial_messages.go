@@ -90,7 +90,7 @@ func (n ferryNavigator) AppendPlan(waypoints []geo.Waypoint, horizon time.Durati
 }
 
 func (t *trial) wrapNavigator(id mesh.NodeID, navigator geo.Navigator) geo.Navigator {
-	return ferryNavigator{navigator, func() bool { return id == t.ferry }}
+	return ferryNavigator{displacedNavigator{navigator, func() geo.Point { return t.positionErrors[id] }}, func() bool { return id == t.ferry }}
 }
 
 // runPermanentPartition splits the ladder at its second column for good. One drone of that column is in

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/net/radio"
 	"github.com/vuhara/swarmnet/internal/testbed/model/scenario"
 	"github.com/vuhara/swarmnet/internal/testbed/model/wifi/hardware"
@@ -29,6 +30,23 @@ var wifiFaultKinds = []faultKind{
 	{"saturated_channel", func(t *trial) {
 		t.addFillerTraffic(drawChoice(t.random, radio.BroadcastMesh, radio.BroadcastAccess), 0.6, t.Now()+t.drawFaultDuration())
 	}},
+	{"position_error", func(t *trial) { // the drone changes its access channel, and expects the wrong partners to overhear
+		drone, errorM := t.drawDrone(), drawChoice(t.random, 500.0, 3000, 10_000)
+		t.positionErrors[drone] = geo.Point{X: t.random.NormFloat64(), Y: t.random.NormFloat64()}.Scale(errorM)
+		t.After(max(0, t.faultsEndAt-t.Now()), func() { delete(t.positionErrors, drone) })
+	}},
+}
+
+// displacedNavigator reports a position that is wrong by the result of getError.
+type displacedNavigator struct {
+	geo.Navigator
+	getError func() geo.Point
+}
+
+func (n displacedNavigator) GetFix() geo.Fix {
+	fix := n.Navigator.GetFix()
+	fix.Position = fix.Position.Add(n.getError())
+	return fix
 }
 
 // RunWiFiTrial is RunTrial on a random profile of the Wi-Fi model.

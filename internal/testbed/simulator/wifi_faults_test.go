@@ -23,7 +23,7 @@ func TestRandomFaultTrialsOnWiFi(t *testing.T) {
 		}
 		counters.Add(result.Counters)
 	})
-	for _, name := range []string{"message_copies_postponed", "access_handovers", "custody_repairs", "trial_fault_radar", "trial_fault_saturated_channel"} {
+	for _, name := range []string{"message_copies_postponed", "access_handovers", "custody_repairs", "trial_fault_radar", "trial_fault_saturated_channel", "transfer_overheard_chunks"} {
 		require.Positive(t, counters[name], name)
 	}
 }
