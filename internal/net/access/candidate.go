@@ -19,6 +19,9 @@ const (
 	defaultSeparationM = 1000
 	// maxUsefulSNRDB is that of the fastest rate, with a margin for fading. Below minUsableSNRDB no rate works.
 	maxUsefulSNRDB, minUsableSNRDB = 26, 2
+	// referenceSNRAt1MDB is that of a 5 GHz channel at 23 dBm. A channel with more earns no better score, because the interference
+	// of its other cells is stronger by as much.
+	referenceSNRAt1MDB = 79.2
 	// predictionHorizon is how far ahead drones are compared.
 	predictionHorizon = 5 * time.Second
 )
@@ -62,9 +65,9 @@ type candidate struct {
 	address        radio.Address // 0 until it is heard
 	reachableCount int           // of drones; 0 if unknown
 
-	backoffDB float64 // as of its latest advertisement
+	backoffDB float64 // of its latest advertised power, below the limit of this handheld
 
-	// The averages of its beacons' SNR at full power, and of the amount by which that was below the prediction.
+	// The averages of the uplink's SNR, as its beacons show it, and of the amount by which that was below the prediction.
 	snrDB, excessLossDB    float64
 	isHeard, hasExcessLoss bool
 	heardTime              time.Duration
@@ -220,7 +223,7 @@ func (t *candidateTable) getScore(c, reference *candidate, isJoined bool, now ti
 		s.loadDB = unknownLoadDB
 	}
 	s.signalDB -= max(weakSNRDB-s.signalDB, 0) + max(marginalSNRDB-s.signalDB, 0)
-	s.signalDB -= t.getIsolationDB(c, now)
+	s.signalDB -= t.getIsolationDB(c, now) + getSNRAt1M(c.channel) - referenceSNRAt1MDB
 	if c.IsRefusing || t.isOnIsland(c) && (now-t.connectedTime >= islandDelay || reference == nil || c.reachableCount != reference.reachableCount) {
 		s.signalDB -= islandPenaltyDB
 	}

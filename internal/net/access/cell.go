@@ -66,14 +66,14 @@ type Advertisement struct {
 	Cell
 	// SwitchDelay is the time until the drone moves to Cell.Channel, if that is not the channel of the beacon.
 	SwitchDelay time.Duration
-	// BackoffDB is by how much the drone has reduced its power.
-	BackoffDB uint8
+	// PowerDBm is the drone's present conducted power.
+	PowerDBm  uint8
 	Neighbors []Cell
 }
 
 // AppendTo encodes a without the drone's own ID and motion, which its beacon has already.
 func (a *Advertisement) AppendTo(buffer wire.Buffer, now time.Duration) wire.Buffer {
-	buffer = a.Status.appendTo(buffer).Size(int(a.SwitchDelay / switchDelayUnit)).Byte(a.BackoffDB).Size(len(a.Neighbors))
+	buffer = a.Status.appendTo(buffer).Size(int(a.SwitchDelay / switchDelayUnit)).Byte(a.PowerDBm).Size(len(a.Neighbors))
 	for index := range a.Neighbors {
 		neighbor := &a.Neighbors[index]
 		// The age is rounded up, so that a cell that drones pass back and forth expires.
@@ -93,7 +93,7 @@ func (a *Advertisement) AppendTo(buffer wire.Buffer, now time.Duration) wire.Buf
 // Decode replaces a with what AppendTo wrote on drone, and reuses a.Neighbors. motion.Time is the present time.
 func (a *Advertisement) Decode(reader *wire.Reader, drone mesh.NodeID, motion predict.Motion) {
 	a.Cell = Cell{Drone: drone, Status: readStatus(reader), Motion: motion, Time: motion.Time}
-	a.SwitchDelay, a.BackoffDB, a.Neighbors = time.Duration(reader.Count(math.MaxUint8))*switchDelayUnit, reader.Byte(), a.Neighbors[:0]
+	a.SwitchDelay, a.PowerDBm, a.Neighbors = time.Duration(reader.Count(math.MaxUint8))*switchDelayUnit, reader.Byte(), a.Neighbors[:0]
 	for range reader.Count(maxNeighborCount) {
 		neighbor := Cell{Drone: reader.Node(), Status: readStatus(reader), Motion: predict.Motion{Time: motion.Time}}
 		field := reader.Size()
@@ -132,11 +132,16 @@ func (r *Radio) findChannel(number uint8) *radio.ChannelInfo {
 type reach struct {
 	backoffDB     uint8 // below the full power
 	coverageClass uint8 // 0 for that of GetSettings
+	rateMask      uint8 // 0 for all rates. A mask of GetSettings overrides it.
+}
+
+func (r *Radio) getPowerDBm(channel *radio.ChannelInfo, limit reach) float64 {
+	return max(r.GetSettings(*channel).PowerDBm-float64(limit.backoffDB), 0)
 }
 
 func (r *Radio) configureChannel(channel *radio.ChannelInfo, limit reach) error {
 	settings := r.GetSettings(*channel)
-	settings.PowerDBm = max(settings.PowerDBm-float64(limit.backoffDB), 0)
+	settings.PowerDBm, settings.RateMask = r.getPowerDBm(channel, limit), cmp.Or(settings.RateMask, limit.rateMask)
 	settings.CoverageClass = min(settings.CoverageClass, cmp.Or(limit.coverageClass, math.MaxUint8))
 	settings.RateMask, settings.IsMonitoring = limitRateMask(settings.RateMask, r.rateCount), r.IsMonitoring
 	return r.Device.Configure(settings)

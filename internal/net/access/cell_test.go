@@ -23,7 +23,7 @@ func TestAdvertisementRoundTripsBetweenClocksAndEveryTruncationFails(t *testing.
 	const sendTime, receiveTime = 100 * time.Second, 7 * time.Second
 	sent := Advertisement{
 		Cell:        Cell{Status: Status{44, 20, 100, true}, Motion: newMotion(sendTime, geo.Point{X: 5000, Y: -300}, geo.Point{})},
-		SwitchDelay: 700 * time.Millisecond, BackoffDB: 6,
+		SwitchDelay: 700 * time.Millisecond, PowerDBm: 17,
 		Neighbors: []Cell{
 			{Drone: mesh.DroneID(900), Status: Status{6, 255, 0, false}, Time: sendTime - 2*time.Second, Motion: newMotion(sendTime-2*time.Second, geo.Point{X: 4000}, geo.Point{X: 20})},
 			{Drone: mesh.DroneID(1), Status: Status{Channel: 1}, Time: sendTime},
@@ -40,7 +40,7 @@ func TestAdvertisementRoundTripsBetweenClocksAndEveryTruncationFails(t *testing.
 		require.Error(t, decode(encoded[:length]), length)
 	}
 	require.NoError(t, decode(encoded))
-	assert.Equal(t, []any{sent.Status, sent.SwitchDelay, sent.BackoffDB}, []any{received.Status, received.SwitchDelay, received.BackoffDB})
+	assert.Equal(t, []any{sent.Status, sent.SwitchDelay, sent.PowerDBm}, []any{received.Status, received.SwitchDelay, received.PowerDBm})
 	require.Len(t, received.Neighbors, 2)
 	for index, neighbor := range received.Neighbors {
 		expected := sent.Neighbors[index]

@@ -20,7 +20,7 @@ const (
 	// maxTargetAge bounds the time since the target of a handover has itself announced its cell.
 	maxTargetAge = 5 * time.Second
 	// hysteresisDB is by how much another drone must be better.
-	hysteresisDB = 3.5
+	hysteresisDB = 2.5
 	// A review hands over with a probability that reaches 1 at this further gain. All handhelds of a crowd see the same
 	// outdated loads, so a gain in load must move only a few of them at a time.
 	certainSignalGainDB, certainLoadGainDB = 3, 15
@@ -38,6 +38,10 @@ func (r *Roamer) superviseLink(now time.Duration) {
 	heardTime, isUp := r.links.GetHeardTime(r.selected.Drone)
 	if isUp {
 		r.heardTime = max(r.heardTime, heardTime)
+	}
+	if r.links.IsLinkProbing(r.selected.Drone) {
+		r.fallbackEndTime = now + fallbackTime
+		r.setReach(reach{coverageClass: r.reach.coverageClass})
 	}
 	switch silence := now - r.heardTime; {
 	case (silence >= maxSilence || silence >= probeSilence && !isUp) && (silence >= maxLoneSilence || r.hasAlternative(now)):

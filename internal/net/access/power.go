@@ -14,7 +14,10 @@ import (
 // See journal/access-power.md.
 const (
 	// targetSNRDB is what the weakest client gets, within maxBackoffDB of the full power.
-	targetSNRDB, maxBackoffDB = 8, 10
+	targetSNRDB, maxBackoffDB = 6, 16
+	// That allows only the slowest rate, at which a crowd's messages would fill the channel. So the target rises by
+	// transmitSlopeDB times the share of the time, beyond freeTransmitFraction, in which the drone sends.
+	freeTransmitFraction, transmitSlopeDB = 0.06, 60
 	// A handheld that asks for a link counts as a client for callerLifetime.
 	callerLifetime = 700 * time.Millisecond
 	// maxFadingGainDB is by how much a signal may exceed the prediction, also because the law allows its sender more power.
@@ -24,6 +27,11 @@ const (
 	// fullPowerTime after the start lets the handhelds that start at the same time find the drone.
 	fullPowerTime = 4 * time.Second
 )
+
+// getBackoffDB returns the reduction of the power of a drone whose weakest client has snrDB at the full power.
+func getBackoffDB(snrDB, transmitFraction float64) uint8 {
+	return uint8(min(max(snrDB-targetSNRDB-transmitSlopeDB*max(transmitFraction-freeTransmitFraction, 0), 0), maxBackoffDB))
+}
 
 // getCoverageClass returns the class that covers distanceM. Each class lengthens the slot, and so every back-off, by 3 µs.
 func getCoverageClass(distanceM float64) uint8 {
@@ -84,7 +92,7 @@ func (s *Server) updateReach(now time.Duration) {
 	if now < s.callerEndTime {
 		snrDB, distanceM = min(snrDB, s.callerSNRDB), max(distanceM, getMaxDistance(s.channel, s.callerSNRDB))
 	}
-	selected := reach{uint8(min(max(snrDB-targetSNRDB, 0), maxBackoffDB)), getCoverageClass(distanceM)}
+	selected := reach{backoffDB: getBackoffDB(snrDB, s.transmitFraction), coverageClass: getCoverageClass(distanceM)}
 	if s.boostEndTime != mesh.Never {
 		selected.backoffDB = 0
 	}
@@ -94,9 +102,13 @@ func (s *Server) updateReach(now time.Duration) {
 	}
 }
 
-// selectReach keeps the full power. A quieter handheld loses more to other cells than it spares them.
+// selectReach keeps the full power, because a quieter handheld loses more to other cells than it spares them.
 func (r *Roamer) selectReach(now time.Duration) reach {
-	return reach{coverageClass: getCoverageClass(getCoveredDistance(r.table.getMotion(), &r.selected.Motion, r.channel, r.selected.snrDB, now))}
+	selected := reach{coverageClass: getCoverageClass(getCoveredDistance(r.table.getMotion(), &r.selected.Motion, r.channel, r.selected.snrDB, now))}
+	if r.selected.isHeard {
+		selected.rateMask = getRateMask(r.selected.snrDB+r.radio.getPowerDBm(r.channel, selected)-r.channel.MaxPowerDBm, now < r.fallbackEndTime)
+	}
+	return selected
 }
 
 func (r *Roamer) setReach(selected reach) {

@@ -29,6 +29,8 @@ type Links interface {
 	ProbeLink(drone mesh.NodeID)
 	// IsLinkBusy reports whether urgent or bulk data to drone is unacknowledged.
 	IsLinkBusy(drone mesh.NodeID) bool
+	// IsLinkProbing reports whether a probe of the link to drone is unanswered.
+	IsLinkProbing(drone mesh.NodeID) bool
 	// AnnounceLeave tells drone that the link will end.
 	AnnounceLeave(drone mesh.NodeID)
 	// CloseLink ends the link and the session with drone.
@@ -70,6 +72,7 @@ type Roamer struct {
 	switchTime       time.Duration // when the selected drone changes its channel, or mesh.Never
 	guessTime        time.Duration // from when a handover may go to a drone whose SNR is guessed
 	postponedUntil   time.Duration
+	fallbackEndTime  time.Duration // see fallbackTime
 	handoverDueTime  time.Duration // since when a handover is due, or mesh.Never
 }
 
@@ -80,7 +83,7 @@ func NewRoamer(environment *mesh.Environment, accessRadio Radio, links Links, ge
 	r := &Roamer{
 		environment: environment, radio: accessRadio, links: links, startTime: now,
 		deadline:   now + dwellTime + time.Duration(environment.Random.Float64()*float64(retuneTime)), // handhelds that start together join at different times
-		listenTime: now, solicitationTime: mesh.Never, scanIndex: -1, switchTime: mesh.Never, handoverDueTime: mesh.Never, postponedUntil: now, guessTime: now,
+		listenTime: now, solicitationTime: mesh.Never, scanIndex: -1, switchTime: mesh.Never, handoverDueTime: mesh.Never, postponedUntil: now, guessTime: now, fallbackEndTime: now,
 	}
 	r.table = candidateTable{radio: &r.radio, random: environment.Random, getMotion: getMotion, connectedTime: now}
 	r.channel = &r.radio.Channels[environment.Random.IntN(len(r.radio.Channels))]
@@ -118,7 +121,7 @@ func (r *Roamer) HandleAdvertisement(advertisement *Advertisement, reachableCoun
 	if !r.IsSelected(advertisement.Drone) {
 		return
 	}
-	r.selected.backoffDB = float64(advertisement.BackoffDB)
+	r.selected.backoffDB = r.channel.MaxPowerDBm - float64(advertisement.PowerDBm)
 	r.setReach(r.selectReach(now))
 	if !r.table.isOnIsland(r.selected) {
 		r.table.connectedTime, r.scanIndex = now, -1

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// surveyInterval is the period of a drone's samples of its channel, each of which has busyWeight in the average.
-	surveyInterval, busyWeight = 500 * time.Millisecond, 0.25
+	// surveyInterval is the period of a drone's samples of its channel, each of which has these weights in the averages.
+	surveyInterval, busyWeight, transmitWeight = 500 * time.Millisecond, 0.25, 0.4
 	// tableInterval is the least time between two access beacons that list the neighbors, unless a handheld has just joined.
 	tableInterval = 600 * time.Millisecond
 	// minRefusalTime keeps a short stall of the disk from moving the handhelds.
@@ -57,9 +57,9 @@ type Server struct {
 	boostEndTime             time.Duration // mesh.Never unless a beacon has raised the power
 	callerEndTime            time.Duration
 
-	survey         mesh.Channel
-	nextSurveyTime time.Duration
-	busyFraction   float64
+	survey                         mesh.Channel
+	nextSurveyTime                 time.Duration
+	busyFraction, transmitFraction float64
 
 	cells             []Cell // of other drones
 	advertised        []Cell // scratch
@@ -118,6 +118,7 @@ func (s *Server) sampleSurvey() {
 	previous := s.survey
 	s.survey = s.radio.Device.Survey()
 	if span := s.survey.SampledAt - previous.SampledAt; span > 0 && previous.ID == s.survey.ID {
+		s.transmitFraction += transmitWeight * (float64(s.survey.TransmitTime-previous.TransmitTime)/float64(span) - s.transmitFraction)
 		s.busyFraction += busyWeight * (min(float64(s.survey.BusyTime-previous.BusyTime)/float64(span), 1) - s.busyFraction)
 	}
 }
@@ -181,7 +182,7 @@ func (s *Server) GetAdvertisement(isForHandhelds bool) Advertisement {
 		Channel: uint8(s.channel.Number), ClientCount: uint8(min(s.neighborhood.CountClients(), math.MaxUint8)),
 		BusyPercent: uint8(100 * s.busyFraction), IsRefusing: s.refusalTime <= now-minRefusalTime,
 	}
-	advertisement := Advertisement{Cell: Cell{Drone: s.environment.Self.ID, Status: status, Motion: *s.neighborhood.GetMotion()}, Neighbors: s.advertised, BackoffDB: s.reach.backoffDB}
+	advertisement := Advertisement{Cell: Cell{Drone: s.environment.Self.ID, Status: status, Motion: *s.neighborhood.GetMotion()}, Neighbors: s.advertised, PowerDBm: uint8(math.Round(s.radio.getPowerDBm(s.channel, s.reach)))}
 	if s.switchTime != mesh.Never {
 		advertisement.SwitchDelay = max(s.switchTime-now, 0)
 	}

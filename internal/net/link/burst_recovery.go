@@ -15,6 +15,8 @@ const (
 	// The least timeout of a lane, and the timeout before the first round trip of a link.
 	minLaneTimeout, initialLaneTimeout = 20 * time.Millisecond, 100 * time.Millisecond
 	maxBackoffCount                    = 4
+	// uploadTailInterval is about the time in which a radio uses all attempts of one packet.
+	uploadTailInterval = 60 * time.Millisecond
 	// A link is stalled once burstStallCount probes are unanswered. On the mesh, the further ones are broadcasts: a
 	// radio would repeat a unicast eight times, and take the failures for a reason to lower its rate.
 	burstStallCount = 2
@@ -38,6 +40,7 @@ type laneState struct {
 	last                   *segment
 	// restartTime is that of the latest acknowledged or repeated segment, from which the timeout runs at the earliest.
 	restartTime      time.Duration
+	tailTime         time.Duration // from when repeatUploadTail may repeat again
 	backoffCount     int
 	unrequestedBytes int // since the latest request of an immediate acknowledgement
 }
@@ -152,6 +155,9 @@ func (b *burstTransport) runTimers() time.Duration {
 		if l.segmentCount == 0 || b.isProbing {
 			continue
 		}
+		if index == laneBulk && b.local.self.IsHandheld() {
+			dueTime = min(dueTime, b.repeatUploadTail(l))
+		}
 		startTime, timeout := max(l.ackDueTime, l.restartTime), b.getLaneTimeout(index)
 		switch timeoutTime := startTime + timeout<<l.backoffCount; {
 		case now < timeoutTime:
@@ -173,6 +179,19 @@ func (b *burstTransport) runTimers() time.Duration {
 		return now
 	}
 	return dueTime
+}
+
+// repeatUploadTail repeats the last segment of a handheld's bulk lane l while that makes no progress, and returns when it is
+// next due. The lane's timeout covers the wait behind a whole upload, and so would reveal a lost end only after about a second.
+func (b *burstTransport) repeatUploadTail(l *laneState) time.Duration {
+	now := b.local.now
+	if dueTime := max(max(l.ackDueTime, l.restartTime)+minLaneTimeout, l.tailTime); now < dueTime {
+		return dueTime
+	}
+	b.local.countEvent("link_tail_retransmissions")
+	l.tailTime, l.last.ackDelay = now+uploadTailInterval, 0
+	b.sendContent(l.last)
+	return l.tailTime
 }
 
 // repeatLastSegment keeps the segment's packet number, because either transmission may cause its acknowledgement.

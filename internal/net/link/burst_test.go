@@ -127,3 +127,22 @@ func TestStallThatEndsAtOnceLengthensTheTimeouts(t *testing.T) {
 	f.run(300 * millisecond)
 	assert.Greater(t, neighbor.Describe(f.now).Timeout, timeout+2*stallMarginStep)
 }
+
+func TestLostEndOfAnUploadIsRepeatedSoonAlthoughEarlierBurstsWereSlow(t *testing.T) {
+	const datagramCount, lostCount = 10, 3
+	f, _ := newContendedFixture(t, 0)
+	sender, receiver, chunkCount := f.getNode(h(0)), f.getNode(d(0)), 0
+	sender.interfaces[InterfaceAccess].delays[laneBulk].addSample(500*millisecond, 1)
+	f.filter = func(id mesh.NodeID, packet radio.Packet) bool {
+		if id != d(0) || len(packet.Data) <= PacketDatagramBytes {
+			return true
+		}
+		chunkCount++
+		return chunkCount <= datagramCount-lostCount || chunkCount > datagramCount+1 // the first repetition is lost too
+	}
+	for range datagramCount {
+		sender.sendTo(d(0), mesh.ClassBulk, make([]byte, PacketDatagramBytes))
+	}
+	f.runUntil(250*millisecond, func() bool { return len(receiver.received) == datagramCount })
+	assert.Greater(t, chunkCount, datagramCount+lostCount)
+}

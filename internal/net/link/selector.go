@@ -55,6 +55,9 @@ func (l *localNode) readSolicited(solicitation []byte) mesh.NodeID {
 // GetMeanSignal returns the average signal level of the neighbor's recent packets in dBm, or 0 if there is none.
 func (n *Neighbor) GetMeanSignal() float64 { return n.meanSignalDBm }
 
+// HasUnansweredProbe reports whether the link has had to repeat a probe, and has not been answered since.
+func (n *Neighbor) HasUnansweredProbe() bool { return n.probeCount > 1 }
+
 // recordSignal precedes the update of heardTime. A sample after a long silence replaces most of the average.
 func (n *Neighbor) recordSignal(signalDBm float64) {
 	weight := min(0.1+(n.local.now-n.heardTime).Seconds()/10, 0.5)

@@ -174,6 +174,12 @@ func (a *accessControl) IsLinkBusy(drone mesh.NodeID) bool {
 	return up != nil && (up.HasUnacknowledged(mesh.ClassUrgent, mesh.Never) || up.HasUnacknowledged(mesh.ClassBulk, mesh.Never))
 }
 
+// IsLinkProbing implements access.Links.
+func (a *accessControl) IsLinkProbing(drone mesh.NodeID) bool {
+	up := a.neighbors.layer.GetNeighbor(drone)
+	return up != nil && up.HasUnansweredProbe()
+}
+
 // AnnounceLeave implements access.Links.
 func (a *accessControl) AnnounceLeave(drone mesh.NodeID) {
 	if up := a.neighbors.layer.GetNeighbor(drone); up != nil {

@@ -1,0 +1,33 @@
+package access
+
+import "time"
+
+// A driver's rate control knows only which packets were acknowledged. It starts each new peer at the slowest rate, and takes
+// the collisions with other cells for a weak signal. A handheld sends too little to correct either, so it limits the rates to those
+// that suit its measured SNR. See journal/access-airtime.md.
+const (
+	// The fastest permitted rate has fastMarginDB above the SINR that it needs, and the slowest has slowMarginDB.
+	fastMarginDB, slowMarginDB = 6, 9
+	// fallbackTime is for how long the slower rates are permitted after the link has left a probe unanswered.
+	fallbackTime = 2 * time.Second
+)
+
+// requiredSINRsDB holds the typical need of each MCS of 802.11ac.
+var requiredSINRsDB = [...]float64{3, 6, 8.5, 12, 15, 19, 20.5, 22}
+
+// findFastestMCS returns the fastest MCS that works at sinrDB, or else the slowest.
+func findFastestMCS(sinrDB float64) (mcs int) {
+	for mcs+1 < len(requiredSINRsDB) && requiredSINRsDB[mcs+1] <= sinrDB {
+		mcs++
+	}
+	return mcs
+}
+
+// getRateMask returns the radio.Settings.RateMask for a link with snrDB. With isFallback it has all slower rates too.
+func getRateMask(snrDB float64, isFallback bool) uint8 {
+	mask := uint8(int(2)<<findFastestMCS(snrDB-fastMarginDB) - 1)
+	if isFallback {
+		return mask
+	}
+	return mask &^ (1<<findFastestMCS(snrDB-slowMarginDB) - 1)
+}

@@ -1,0 +1,29 @@
+package access
+
+import (
+	"math/bits"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestRateMaskHasOnlyRatesThatTheSignalBearsAndFallsBackToTheSlowest(t *testing.T) {
+	for snrDB := -5.0; snrDB < 60; snrDB += 0.25 {
+		mask, fallback := getRateMask(snrDB, false), getRateMask(snrDB, true)
+		require.NotZero(t, mask, snrDB)
+		fastest := bits.Len8(mask) - 1
+		require.True(t, fastest == 0 || requiredSINRsDB[fastest]+fastMarginDB <= snrDB, snrDB)
+		require.EqualValues(t, 2<<fastest-1, fallback, snrDB)
+	}
+	assert.EqualValues(t, 0b1100, getRateMask(20, false))
+	assert.EqualValues(t, 0b1000_0000, getRateMask(40, false))
+}
+
+func TestDroneThatSendsMuchReducesItsPowerLess(t *testing.T) {
+	assert.EqualValues(t, 14, getBackoffDB(20, freeTransmitFraction))
+	assert.EqualValues(t, 5, getBackoffDB(20, 0.2))
+	assert.Zero(t, getBackoffDB(20, 1))
+	assert.Zero(t, getBackoffDB(targetSNRDB-1, 0))
+	assert.EqualValues(t, maxBackoffDB, getBackoffDB(60, 0))
+}
