@@ -36,7 +36,9 @@ const (
 	longPollDuration = 30 * time.Second
 	// silenceTimeout ends a request on which the server has been silent for longer than any wait.
 	silenceTimeout = longPollDuration + 15*time.Second
-	retryInterval  = 200 * time.Millisecond
+	// scanTimeout replaces it while the handheld may be scanning. The largest file takes a Raspberry Pi 4 about 90 s.
+	scanTimeout   = 10 * time.Minute
+	retryInterval = 200 * time.Millisecond
 	// minServedDuration is how long the connection of a long poll must last to show that the API was reachable.
 	minServedDuration = time.Second
 )
@@ -48,6 +50,7 @@ type Client struct {
 
 	endpoint   Endpoint
 	httpClient *http.Client
+	scanClient *http.Client // has scanTimeout
 }
 
 // New returns a client of endpoint. It makes no request.
@@ -62,7 +65,9 @@ func New(endpoint Endpoint) *Client {
 		transport.TLSClientConfig = &tls.Config{RootCAs: x509.NewCertPool()}
 		transport.TLSClientConfig.RootCAs.AppendCertsFromPEM([]byte(endpoint.Certificate)) // without a valid one, every handshake fails
 	}
-	return &Client{RetryTimeout: 5 * time.Second, endpoint: endpoint, httpClient: &http.Client{Transport: transport}}
+	scanTransport := transport.Clone()
+	scanTransport.ResponseHeaderTimeout = scanTimeout
+	return &Client{RetryTimeout: 5 * time.Second, endpoint: endpoint, httpClient: &http.Client{Transport: transport}, scanClient: &http.Client{Transport: scanTransport}}
 }
 
 // call describes one API request.
@@ -74,6 +79,7 @@ type call struct {
 	form           *form  // replaces body if it is not nil
 	value          any    // encoded as a JSON body if it is not nil
 	idempotencyKey string // generated for a POST if empty
+	mayScan        bool   // the handheld may answer only after a scan
 }
 
 // requestBytes performs call and returns the body of its response. It repeats the request while the API is
@@ -97,7 +103,7 @@ func (c *Client) requestBytes(ctx context.Context, call call) ([]byte, error) {
 			return nil, err
 		}
 		startTime := time.Now()
-		body, isTransient, err := c.sendRequest(request)
+		body, isTransient, err := c.sendRequest(request, call.mayScan)
 		if err != nil && ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
@@ -123,8 +129,12 @@ func (c *Client) requestBytes(ctx context.Context, call call) ([]byte, error) {
 func NewIdempotencyKey() string { return fmt.Sprintf("%x-%s", time.Now().UnixMilli(), rand.Text()) }
 
 // sendRequest makes one attempt, and returns the body of a 2xx response.
-func (c *Client) sendRequest(request *http.Request) (body []byte, isTransient bool, err error) {
-	response, err := c.httpClient.Do(request)
+func (c *Client) sendRequest(request *http.Request, mayScan bool) (body []byte, isTransient bool, err error) {
+	httpClient := c.httpClient
+	if mayScan {
+		httpClient = c.scanClient
+	}
+	response, err := httpClient.Do(request)
 	if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted {
 		return nil, false, fmt.Errorf("%w at %s: expected the certificate that the handheld serves at /certificate.crt: %w", ErrUnreachable, c.endpoint.URL, errors.Unwrap(err))
 	} else if err != nil {

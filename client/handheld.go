@@ -31,7 +31,8 @@ type Status struct {
 	Position *Position `json:"position,omitempty"` // nil without a fix
 	// HandheldPosition is Position, unless that is the last report of the caller's own browser.
 	HandheldPosition *Position `json:"handheld_position,omitempty"`
-	Drones           []string  `json:"drones"` // the drones that it has a link to
+	Drones           []string  `json:"drones"`          // the drones that it has a link to
+	ScanCoreCount    int       `json:"scan_core_count"` // for ScanOnHandheld, which needs at least one
 	OpenJobCount     int       `json:"open_job_count"`
 	OpenMessageCount int       `json:"open_message_count"` // sent and not yet delivered
 	InboxCursor      uint64    `json:"inbox_cursor"`       // of the newest delivery

@@ -27,6 +27,16 @@ func (s JobState) IsFinal() bool {
 	return s == JobSucceeded || s == JobFailed || s == JobRefused || s == JobUnknown
 }
 
+// ScanTarget selects the computer that scans an image.
+type ScanTarget string
+
+// The scan targets.
+const (
+	ScanOnSwarm    ScanTarget = "swarm"    // the default
+	ScanOnHandheld ScanTarget = "handheld" // the job is recorded only once it has its outcome
+	ScanOnAny      ScanTarget = "any"      // whichever first has room
+)
+
 // JobRequest describes a job. Zero values select the handheld's defaults.
 type JobRequest struct {
 	Input []byte
@@ -41,6 +51,7 @@ type JobRequest struct {
 	Deadline  time.Duration
 	AllowLate bool // wait out overload and lost coverage instead of being refused
 	Urgent    bool
+	ScanOn    ScanTarget
 	// NoReport suppresses the survivor report that a scan with detections sends to the team and the command post.
 	NoReport       bool
 	IdempotencyKey string // generated if empty
@@ -64,7 +75,8 @@ type Job struct {
 	AllowLate   bool      `json:"allow_late"`
 	Urgent      bool      `json:"urgent"`
 	SubmittedAt time.Time `json:"submitted_at"`
-	Late        bool      `json:"late"` // the deadline passed before the outcome
+	Late        bool      `json:"late"`            // the deadline passed before the outcome
+	IsLocal     bool      `json:"local,omitempty"` // the handheld has scanned the image itself
 	// IsRecovering is set after a restart while the handheld asks the drones whether the job has an outcome already.
 	IsRecovering bool `json:"recovering,omitempty"`
 	// IsOverdue is set if the deadline has passed, and the outcome waits for the drones or for the disk of the handheld.
@@ -184,12 +196,16 @@ func (h *Handheld) SubmitJob(ctx context.Context, request JobRequest) (Job, erro
 	if request.Source != "" {
 		query.Set("source", request.Source)
 	}
+	mayScan := request.ScanOn != "" && request.ScanOn != ScanOnSwarm
+	if mayScan {
+		query.Set("scan_on", string(request.ScanOn))
+	}
 	if request.Deadline != 0 {
 		query.Set("deadline", request.Deadline.String())
 	}
 	return requestJSON[Job](ctx, h.client, call{
 		method: http.MethodPost, path: h.path + "/jobs", query: query,
-		body: request.Input, idempotencyKey: request.IdempotencyKey,
+		body: request.Input, idempotencyKey: request.IdempotencyKey, mayScan: mayScan,
 	})
 }
 

@@ -12,9 +12,11 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
+	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/testbed/live/launcher"
 	"github.com/vuhara/swarmnet/internal/testbed/live/process"
 	"github.com/vuhara/swarmnet/internal/testbed/model/synthetic"
+	"github.com/vuhara/swarmnet/internal/ui/cli"
 	"github.com/vuhara/swarmnet/internal/ui/tak"
 )
 
@@ -31,11 +33,15 @@ fits a 2-core laptop. The swarm's keys and disks are temporary and are deleted w
 	var options process.Interactive
 	command.Flags().BoolVar(&options.HasLoad, "load", false, "also offer the scenario's jobs and messages, without end")
 	command.Flags().BoolVar(&options.HasTAK, "tak", false, "serve a TAK gateway on loopback for each of the first two handhelds")
+	command.Flags().IntVar(&options.ScanCoreCount, "scan-cores", executor.CountSpareCores(), "number of cores on which the handhelds scan images themselves")
 	takProtocol := tak.ProtocolTLS
 	command.Flags().Func("tak-protocol", "`protocol` of the TAK gateways: tls (the default), or tcp without authentication", func(name string) error {
 		return takProtocol.UnmarshalText([]byte(name))
 	})
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if options.ScanCoreCount < 0 || options.ScanCoreCount > job.MaxCoreCount {
+			return cli.WrapUsageError(command, fmt.Errorf("--scan-cores is %d, expected 0 to %d", options.ScanCoreCount, job.MaxCoreCount))
+		}
 		config, err := flags.getConfig(append(arguments, "demo")[0])
 		if err != nil {
 			return err

@@ -61,7 +61,7 @@ func assembleCamera(p *process, config DroneConfig, droneConfig *assembly.Config
 	if err != nil {
 		return fmt.Errorf("open the camera's store: %w", err)
 	}
-	node, handhelds, err := p.startService(stackConfig)
+	node, handhelds, err := p.startService(stackConfig, nil)
 	if err != nil {
 		return err
 	}

@@ -100,9 +100,11 @@ type AutopilotConfig struct {
 // HandheldConfig is the configuration file of a handheld or a command post.
 type HandheldConfig struct {
 	Config `yaml:",inline"`
-	GPSD   string    `yaml:"gpsd"` // HOST:PORT
-	API    APIConfig `yaml:"api"`
-	TAK    TAKConfig `yaml:"tak"`
+	// Cores is how many images the handheld scans at once. Nil means executor.CountSpareCores.
+	Cores *int      `yaml:"cores"`
+	GPSD  string    `yaml:"gpsd"` // HOST:PORT
+	API   APIConfig `yaml:"api"`
+	TAK   TAKConfig `yaml:"tak"`
 }
 
 // APIConfig describes a handheld's HTTP server.
@@ -202,6 +204,8 @@ func LoadHandheldConfig(path string) (HandheldConfig, error) {
 		err = errors.New("a handheld needs radio.access_interfaces or radio.access_peers")
 	case len(c.Radio.MeshInterfaces)+len(c.Radio.MeshPeers) > 0:
 		err = errors.New("radio.mesh_interfaces and radio.mesh_peers are for drones only")
+	case c.Cores != nil && (*c.Cores < 0 || *c.Cores > job.MaxCoreCount):
+		err = fmt.Errorf("cores is %d, expected 0 to %d", *c.Cores, job.MaxCoreCount)
 	case c.GPSD != "" && c.Position != nil:
 		err = errors.New("position and gpsd exclude each other")
 	}

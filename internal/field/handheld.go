@@ -1,11 +1,13 @@
 package field
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"path/filepath"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/node/assembly"
 	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/ui/api"
@@ -26,7 +28,9 @@ func assembleHandheld(p *process, config HandheldConfig) error {
 	if config.GPSD != "" {
 		p.followGPSD(config.GPSD, navigator)
 	}
-	node, handhelds, err := p.startService(p.newStackConfig(config.Config, navigator))
+	scanners := service.NewScannerPool(*cmp.Or(config.Cores, new(executor.CountSpareCores())), nil)
+	p.closers = append(p.closers, scanners.Close)
+	node, handhelds, err := p.startService(p.newStackConfig(config.Config, navigator), scanners)
 	if err != nil {
 		return err
 	}
@@ -77,7 +81,7 @@ func serveAPI(p *process, config APIConfig, dataDirectory string, node *assembly
 }
 
 // startService adds a handheld, or a drone's camera, to the event loop.
-func (p *process) startService(config assembly.Config) (*assembly.Handheld, *service.Service, error) {
+func (p *process) startService(config assembly.Config, scanners *service.ScannerPool) (*assembly.Handheld, *service.Service, error) {
 	node, err := assembly.NewHandheld(config)
 	if err != nil {
 		return nil, nil, err
@@ -90,6 +94,6 @@ func (p *process) startService(config assembly.Config) (*assembly.Handheld, *ser
 	}
 	return node, service.New(service.Config{
 		Loop: p.loop, Keyring: config.Keyring, Origin: config.Keyring.GetRoster().Origin, Counters: environment.Counters, Logger: environment.Logger,
-		Members: []service.Member{member},
+		Members: []service.Member{member}, LocalScanners: scanners,
 	}), nil
 }

@@ -43,6 +43,7 @@ type Status struct {
 	Position         *client.Position // nil without a fix
 	HandheldPosition *client.Position // is Position, unless that is the last report of the user's own browser
 	Drones           []mesh.NodeID    // the drones that it has a link to
+	ScanCoreCount    int              // for local scans
 	OpenJobCount     int
 	OpenMessageCount int // sent and not yet delivered
 	InboxCursor      uint64
@@ -55,6 +56,7 @@ func newHandheld(service *Service, member Member) *Handheld {
 	h := &Handheld{service: service, member: member}
 	base := component{h, service, &h.member}
 	h.Submitter, h.Reports, h.Records = &Submitter{component: base}, &Reporter{component: base}, &RecordStore{base}
+	h.Submitter.swarmWindow = swarmWindow{roomFreed: make(chan struct{}, 1), pending: map[job.ID]bool{}}
 	h.Jobs = &JobTable{component: base, dueKeys: map[string]bool{}, waiters: waiterSet{}}
 	h.Outbox, h.Inbox = &Outbox{component: base, waiters: waiterSet{}}, &Inbox{component: base, waiters: waiterSet{}}
 	h.Attachments = &AttachmentStore{component: base, waiters: waiterSet{}}
@@ -77,6 +79,7 @@ func newHandheld(service *Service, member Member) *Handheld {
 		if observer.OnJob != nil {
 			observer.OnJob(member.ID, status)
 		}
+		h.Submitter.swarmWindow.recordJob(status)
 		h.Jobs.handleJob(status)
 	})
 	member.Messages.Observe(func(status message.Status) {
@@ -127,6 +130,7 @@ func (u User) getStatus() Status {
 	status := Status{
 		Contact:          u.GetContact(),
 		Faults:           maps.Clone(h.member.Environment.Faults),
+		ScanCoreCount:    h.service.config.LocalScanners.getCoreCount(),
 		OpenJobCount:     h.member.Jobs.GetOpenCount(),
 		OpenMessageCount: h.member.Messages.GetOpenCount(),
 	}

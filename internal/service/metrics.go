@@ -29,7 +29,7 @@ func (s *Service) GetCollectors() []prometheus.Collector {
 }
 
 func (t *JobTable) recordJobLatency(status job.Status) {
-	if status.State.IsFinal() {
+	if status.State.IsFinal() && !status.IsLocal() {
 		t.service.latencies.jobs.WithLabelValues(string(status.State)).Observe(status.Timing.Committed.Seconds())
 	}
 }

@@ -44,6 +44,7 @@ type previewer struct {
 	config    *Config
 	inputs    ordered.Map[job.ID, *cachedInput]
 	originals originalCache
+	pictures  pictureCache
 	// unpreviewed holds the finished jobs whose preview has not been tried.
 	unpreviewed ordered.Map[job.ID, *cachedInput]
 	// named holds the jobs that await their preview at low priority.

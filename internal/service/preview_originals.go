@@ -1,6 +1,8 @@
 package service
 
 import (
+	"image"
+
 	"github.com/vuhara/swarmnet/internal/base/ordered"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 )
@@ -24,5 +26,27 @@ func (c *originalCache) addFile(id job.ID, file []byte) {
 	c.files.Set(id, file)
 	for c.sizeBytes > maxOriginalBytes {
 		c.files.Trim(c.files.Len()-1, func(_ job.ID, oldest []byte) { c.sizeBytes -= cap(oldest) })
+	}
+}
+
+// maxPictureBytes holds the latest 50 standard frames.
+const maxPictureBytes = 16 << 20
+
+// pictureCache holds the first frames of the latest jobs as they were decoded for the scan, so that their previews and
+// reports need no second decoding.
+type pictureCache struct {
+	pictures  ordered.Map[job.ID, *image.Gray]
+	sizeBytes int
+}
+
+// addPicture ignores a nil picture.
+func (c *pictureCache) addPicture(id job.ID, picture *image.Gray) {
+	if picture == nil {
+		return
+	}
+	c.sizeBytes += len(picture.Pix)
+	c.pictures.Set(id, picture)
+	for c.sizeBytes > maxPictureBytes {
+		c.pictures.Trim(c.pictures.Len()-1, func(_ job.ID, oldest *image.Gray) { c.sizeBytes -= len(oldest.Pix) })
 	}
 }

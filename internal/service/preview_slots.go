@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"image"
 	"iter"
 
 	"github.com/vuhara/swarmnet/internal/compute/executor"
@@ -29,7 +30,8 @@ const (
 type previewSource struct {
 	handheld *Handheld
 	id       job.ID
-	input    []byte // nil if it is no longer cached
+	input    []byte      // nil if it is no longer cached
+	picture  *image.Gray // of frame 0, or nil
 	migrated []byte
 	slots    map[int][]previewSlot // by frame; a preview is written to the first
 	writes   []store.Operation
@@ -49,6 +51,7 @@ func formatPreviewHeader(id job.ID, frame int) []byte { return fmt.Appendf(nil, 
 func (t *JobTable) selectPreviews(status job.Status, frames ...int) *previewSource {
 	source := &previewSource{handheld: t.handheld, id: status.ID, slots: map[int][]previewSlot{}}
 	source.input = t.service.previews.originals.files.Get(status.ID)
+	source.picture = t.service.previews.pictures.pictures.Get(status.ID)
 	if cached := t.service.previews.inputs.Get(status.ID); cached != nil && source.input == nil {
 		source.input = cached.input
 	}
@@ -88,7 +91,9 @@ func (s *previewSource) readPreview(frame int) (preview []byte, slotIndex int) {
 // The job's own outcome tells the user what is wrong with an image.
 func (s *previewSource) loadPreview(ctx context.Context, frame int) []byte {
 	preview, slotIndex := s.readPreview(frame)
-	if preview == nil && s.input != nil {
+	if preview == nil && frame == 0 && s.picture != nil {
+		preview = executor.EncodePicture(s.picture)
+	} else if preview == nil && s.input != nil {
 		var err error
 		preview, err = s.handheld.service.config.Imaging.EncodePreview(ctx, s.input, frame, previewSidePixels)
 		if err != nil {

@@ -107,6 +107,9 @@ func (b reportBuilder) prepareReport(ctx context.Context) *preparedReport {
 
 // loadFrame returns a frame of the job's input or, if that is gone, its preview. It returns nil without either.
 func (b reportBuilder) loadFrame(ctx context.Context, frame int) image.Image {
+	if frame == 0 && b.previews.picture != nil {
+		return b.previews.picture
+	}
 	if b.previews.input != nil {
 		if rendered, err := b.RenderFrame(ctx, b.previews.input, frame, previewSidePixels); err == nil {
 			return rendered

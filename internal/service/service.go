@@ -140,7 +140,8 @@ type Config struct {
 	// InputCacheBytes bounds the inputs of finished jobs that stay in memory for previews and retries.
 	// Zero selects defaultInputCacheBytes.
 	InputCacheBytes int
-	Imaging         *Imaging // nil selects DefaultImaging
+	Imaging         *Imaging     // nil selects DefaultImaging
+	LocalScanners   *ScannerPool // may be nil
 }
 
 // Service holds the handhelds of one process.
@@ -174,6 +175,7 @@ func New(config Config) *Service {
 		service.handhelds = append(service.handhelds, newHandheld(service, member))
 	}
 	service.refreshPhones()
+	service.attachScanners()
 	return service
 }
 

@@ -7,10 +7,12 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"image"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/store"
@@ -54,12 +56,15 @@ type JobRequest struct {
 	Labels
 	// ReceivedAt is when the client's request ended. SubmitJob counts all time limits from then.
 	ReceivedAt time.Time
+	// ScanOn applies in SubmitJob. It is no part of the identity of a request.
+	ScanOn client.ScanTarget
 	// Prepare, unless nil, replaces executor.Prepare with default options in SubmitJob.
 	Prepare PrepareFunc
 	// OnStart, unless nil, is called on the loop when the ledger has taken the job, before that is on disk.
 	OnStart func(status job.Status, upload []byte)
 
-	original          []byte // the user's file, if Input is its quantized form
+	original          []byte      // the user's file, if Input is its quantized form
+	picture           *image.Gray // executor.Prepared.Picture
 	isDefaultDeadline bool
 	isRepeated        bool // its key is known
 }
@@ -73,6 +78,7 @@ type Submitter struct {
 	generatedKeyCount uint64
 	keyLoading        sync.Once
 	areKeysLoaded     atomic.Bool // see loadKeys
+	swarmWindow       swarmWindow
 }
 
 // PrepareJob does the part of a submission that takes time in proportion to the file. It returns the
@@ -83,12 +89,12 @@ func PrepareJob(ctx context.Context, request JobRequest, prepare PrepareFunc) (J
 	if prepared.IsQuantized() {
 		request.original = request.Input
 	}
-	request.Input, request.Work = prepared.Input, prepared.Work
+	request.Input, request.Work, request.picture = prepared.Input, prepared.Work, prepared.Picture
 	return request, err
 }
 
 func prepareFile(ctx context.Context, kind string, file []byte) (executor.Prepared, error) {
-	return executor.Prepare(ctx, kind, file, executor.PrepareOptions{})
+	return executor.Prepare(ctx, kind, file, executor.PrepareOptions{PictureSide: previewSidePixels})
 }
 
 // prepareUntil returns a PrepareFunc that gives up at deadline and leaves the decoding to a drone.
@@ -139,6 +145,7 @@ func (s *Submitter) StartJob(request JobRequest) (job.Status, error) {
 	}
 	if isNew := s.member.Jobs.GetOpenCount() > openCount; isNew {
 		s.service.previews.originals.addFile(status.ID, request.original)
+		s.service.previews.pictures.addPicture(status.ID, request.picture)
 		s.service.previews.addInput(s.handheld, status, request.Request, request.Name != "")
 	} else {
 		s.handheld.Jobs.setDueFlag(request.IdempotencyKey, wasDue)
@@ -193,6 +200,14 @@ func (u User) SubmitJob(ctx context.Context, request JobRequest) (Job, error) {
 	request.ReceivedAt = cmp.Or(request.ReceivedAt, time.Now())
 	request.Phone, request.IdempotencyKey = u.Phone, u.ScopeKey(request.IdempotencyKey)
 	u.Submitter.keyLoading.Do(u.Submitter.loadKeys)
+	if request.ScanOn == client.ScanOnHandheld || request.ScanOn == client.ScanOnAny {
+		submitted, release, err := u.submitLocalJob(ctx, request)
+		defer release()
+		if !errors.Is(err, errUseSwarm) {
+			return submitted, err
+		}
+		request.ReceivedAt = time.Now() // its wait for room must not cause a refusal
+	}
 	prepare, limited := request.Prepare, ctx
 	if prepare == nil {
 		prepare = prepareFile

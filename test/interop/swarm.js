@@ -37,11 +37,11 @@ export function buildBinary(directory) {
   return binary;
 }
 
-export async function startSwarm() {
+export async function startSwarm({ scanCoreCount = 0 } = {}) {
   const directory = mkdtempSync(join(tmpdir(), "swarmnet-interop-"));
   const binary = buildBinary(directory);
   const env = { ...process.env, SWARMNET_PROFILE: join(directory, "profile.json") };
-  const child = spawn(binary, ["up", "--tak"], { env, stdio: ["ignore", "pipe", "inherit"] });
+  const child = spawn(binary, ["up", "--tak", `--scan-cores=${scanCoreCount}`], { env, stdio: ["ignore", "pipe", "inherit"] });
   const exited = once(child, "exit");
   let output = "";
   child.stdout.on("data", (chunk) => (output += chunk));

@@ -75,8 +75,11 @@ func (s *checkedScanner) getOutput(ctx context.Context) ([]byte, error) {
 func updatePixelChecksum(checksum uint32, pixels []uint16) uint32 {
 	encoded := make([]byte, 2048)
 	for chunk := range slices.Chunk(pixels, len(encoded)/2) {
-		sizeBytes, _ := binary.Encode(encoded, binary.LittleEndian, chunk) // it fits
-		checksum = crc32.Update(checksum, crc32.IEEETable, encoded[:sizeBytes])
+		chunkBytes := encoded[:2*len(chunk)]
+		for index, pixel := range chunk {
+			binary.LittleEndian.PutUint16(chunkBytes[2*index:], pixel)
+		}
+		checksum = crc32.Update(checksum, crc32.IEEETable, chunkBytes)
 	}
 	return checksum
 }

@@ -41,7 +41,7 @@ func TestDefectiveScanFailsInsteadOfFindingNobody(t *testing.T) {
 	runner := newTestRunner(t, RunnerConfig{DrawDefect: func() workmodel.Defect { return defect }})
 	prepared, err := Prepare(t.Context(), KindPerson, sampledata.PersonImage, PrepareOptions{})
 	require.NoError(t, err)
-	for _, input := range []Prepared{prepared, {sampledata.PersonImage, Describe(KindPerson, sampledata.PersonImage)}} {
+	for _, input := range []Prepared{prepared, {Input: sampledata.PersonImage, Work: Describe(KindPerson, sampledata.PersonImage)}} {
 		defect = workmodel.Defect{IsBlank: true}
 		_, err = runner.runTask(newTask(KindPerson, input))
 		require.ErrorIs(t, err, job.ErrInputMismatch)

@@ -84,7 +84,7 @@ func TestCommandsRunInParallelAndLeaveACoreToScans(t *testing.T) {
 	runner := newTestRunner(t, RunnerConfig{CoreCount: 3, Commands: []external.Config{{Kind: "wait", Command: []string{"sh", "-c", script, directory}}}})
 	var commands []*testExecution
 	for index := range 2 {
-		commands = append(commands, runner.startTask(newTask("wait", Prepared{[]byte(strconv.Itoa(index)), job.Work{Bytes: 1}})))
+		commands = append(commands, runner.startTask(newTask("wait", Prepared{Input: []byte(strconv.Itoa(index)), Work: job.Work{Bytes: 1}})))
 	}
 	require.Eventually(t, func() bool {
 		entries, _ := os.ReadDir(directory)

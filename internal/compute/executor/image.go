@@ -78,6 +78,9 @@ func (d Detector) visitFrames(ctx context.Context, file *thermal.File, skippedFr
 		if !slices.Contains(skippedFrames, index) {
 			frame, err = page.Decode(ctx)
 		}
+		if index == 0 && frame != nil && d.observeFrame != nil {
+			d.observeFrame(file, frame)
+		}
 		switch {
 		case ctx.Err() != nil:
 			return imageInfo{}, ctx.Err()

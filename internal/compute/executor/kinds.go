@@ -31,7 +31,8 @@ type Detector struct {
 
 	kind string
 	// defect is zero outside the testbed.
-	defect workmodel.Defect
+	defect       workmodel.Defect
+	observeFrame frameObserver // may be nil
 	// isIncremental reports that the kind works on rows as they come, and that a part costs less than the whole.
 	isIncremental bool
 	// prepare completes info and returns the frame to scan, which may be a reduction of frame.
@@ -48,8 +49,8 @@ type frameScanner interface {
 }
 
 var detectors = map[string]Detector{
-	KindPerson:  {person.DefaultMinConfidence, KindPerson, workmodel.Defect{}, true, preparePersonFrame, newPersonScanner, mergePersonParts},
-	KindHotspot: {hotspot.DefaultMinConfidence, KindHotspot, workmodel.Defect{}, false, prepareHotspotFrame, newHotspotScanner, mergeHotspotParts},
+	KindPerson:  {person.DefaultMinConfidence, KindPerson, workmodel.Defect{}, nil, true, preparePersonFrame, newPersonScanner, mergePersonParts},
+	KindHotspot: {hotspot.DefaultMinConfidence, KindHotspot, workmodel.Defect{}, nil, false, prepareHotspotFrame, newHotspotScanner, mergeHotspotParts},
 }
 
 // GetBuiltInKinds returns the sorted names of the built-in job kinds.

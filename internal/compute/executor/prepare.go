@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"image"
 	"runtime"
 	"slices"
 	"time"
@@ -57,6 +58,8 @@ type PrepareOptions struct {
 	SkippedFrames []int
 	// PositionWarning, if not empty, becomes a warning of each frame that has no position of its own.
 	PositionWarning string
+	// PictureSide, unless zero, is the maxSide of Prepared.Picture.
+	PictureSide int
 }
 
 func (o PrepareOptions) hasCapture() bool { return o.Camera != nil || !o.CapturedAt.IsZero() }
@@ -65,6 +68,8 @@ func (o PrepareOptions) hasCapture() bool { return o.Camera != nil || !o.Capture
 type Prepared struct {
 	Input []byte
 	Work  job.Work
+	// Picture is what RenderFrame returns for the file's first frame. It is nil unless it was requested and the frame was decoded.
+	Picture *image.Gray
 }
 
 // IsQuantized reports whether Input has fewer intensities than the file. Its scan is the same, but the file gives better pictures.
@@ -116,28 +121,31 @@ func describeFrames(sizeBytes int, frames []frameInfo, isStreamed bool) job.Work
 func Prepare(ctx context.Context, kind string, file []byte, options PrepareOptions) (Prepared, error) {
 	detector, isBuiltIn := detectors[kind]
 	if len(file) == 0 || len(file) > job.MaxInputBytes { // the job protocol refuses these
-		return Prepared{file, job.Work{Bytes: len(file)}}, nil
+		return Prepared{Input: file, Work: job.Work{Bytes: len(file)}}, nil
 	}
 	if !isBuiltIn {
 		return prepareWholeFile(kind, file, options), nil
 	}
+	var picture *image.Gray
+	detector.observeFrame = newPictureObserver(options.PictureSide, &picture)
 	prepared, err := detector.prepareStream(ctx, file, options)
 	switch {
 	case ctx.Err() != nil:
 		return Prepared{}, ctx.Err()
 	case errors.Is(err, errStreamTooLarge): // a scan without options.Camera is better than none
-		return prepareWholeFile(kind, file, options), nil
+		prepared = prepareWholeFile(kind, file, options)
 	case err != nil:
 		return encodeStream(len(file), imageInfo{Error: err.Error()}, nil)
 	}
+	prepared.Picture = picture
 	return prepared, nil
 }
 
 func prepareWholeFile(kind string, file []byte, options PrepareOptions) Prepared {
 	if options.IsSentWhole {
-		return Prepared{file, Describe(kind, file)}
+		return Prepared{Input: file, Work: Describe(kind, file)}
 	}
-	return Prepared{compressInput(file), Describe(kind, file)}
+	return Prepared{Input: compressInput(file), Work: Describe(kind, file)}
 }
 
 func (d Detector) prepareStream(ctx context.Context, data []byte, options PrepareOptions) (prepared Prepared, err error) {
@@ -191,7 +199,7 @@ func (d Detector) prepareStream(ctx context.Context, data []byte, options Prepar
 
 func encodeStream(sizeBytes int, image imageInfo, sources []*rowstream.Source) (Prepared, error) {
 	metadata, err := json.Marshal(image)
-	return Prepared{rowstream.Encode(metadata, sources), describeFrames(sizeBytes, image.Frames, true)}, err
+	return Prepared{Input: rowstream.Encode(metadata, sources), Work: describeFrames(sizeBytes, image.Frames, true)}, err
 }
 
 // GetDefaultDeadline returns the deadline of a job whose user gave none: 3 s, or more for an input that

@@ -33,7 +33,23 @@ func EncodePreview(ctx context.Context, input []byte, frameIndex, maxSide int) (
 	if err != nil {
 		return nil, err
 	}
-	return jpegrows.EncodeGray(picture, previewQuality), nil
+	return EncodePicture(picture), nil
+}
+
+// EncodePicture returns the preview of a result of RenderFrame.
+func EncodePicture(picture *image.Gray) []byte { return jpegrows.EncodeGray(picture, previewQuality) }
+
+// frameObserver gets the first frame of a file as it was decoded.
+type frameObserver func(file *thermal.File, frame *thermal.Frame)
+
+// newPictureObserver returns an observer that sets picture as RenderFrame would, or nil if maxSide is zero.
+func newPictureObserver(maxSide int, picture **image.Gray) frameObserver {
+	if maxSide == 0 {
+		return nil
+	}
+	return func(file *thermal.File, frame *thermal.Frame) {
+		*picture = frame.Resize(fitSize(file.Width, file.Height, maxSide)).Render()
+	}
 }
 
 // EncodeAnnotated returns a PNG of one frame at the result's size, with a red outline around each of its detections.

@@ -123,7 +123,7 @@ func TestInputsOfEarlierVersionsStillRun(t *testing.T) {
 	expected, err := Execute(t.Context(), KindHotspot, file)
 	require.NoError(t, err)
 	for _, input := range [][]byte{file, getEncoder().EncodeAll(file, []byte("\x89swarmnet-zstd\n"))} {
-		output, err := runner.runTask(newTask(KindHotspot, Prepared{input, job.Work{Bytes: len(file)}}))
+		output, err := runner.runTask(newTask(KindHotspot, Prepared{Input: input, Work: job.Work{Bytes: len(file)}}))
 		require.NoError(t, err)
 		require.Equal(t, expected, output)
 	}
@@ -219,7 +219,7 @@ func TestScanThatKillsItsProcessFailsAlone(t *testing.T) {
 func TestLargestTemperatureImageFitsTheMemoryLimitAndYieldsWhileItIsDecoded(t *testing.T) {
 	runner, file := newTestRunner(t, RunnerConfig{}), readTestFile(t, "float64-12mp.tif")
 	urgent := newTask(KindHotspot, prepareFile(t, KindHotspot, sampledata.PersonImage, PrepareOptions{}))
-	task := newTask(KindPerson, Prepared{file, job.Work{Bytes: len(file)}}) // one piece
+	task := newTask(KindPerson, Prepared{Input: file, Work: job.Work{Bytes: len(file)}}) // one piece
 	task.Rank = 1
 	large := runner.startTask(task)
 	time.Sleep(5 * time.Millisecond)
@@ -246,8 +246,8 @@ func TestEstimateFollowsPixelsAndNotBytes(t *testing.T) {
 	large := Describe(KindPerson, encodePicture(t, "jpeg", image.NewGray(image.Rect(0, 0, 3840, 3072))))
 	require.Less(t, large.Bytes, small.Bytes)
 	require.Greater(t, runner.Estimate(KindPerson, large, job.Part{}).Total, 20*runner.Estimate(KindPerson, small, job.Part{}).Total)
-	require.Equal(t, 3*time.Second, GetDefaultDeadline(Prepared{make([]byte, small.Bytes), small}))
-	require.Greater(t, GetDefaultDeadline(Prepared{make([]byte, large.Bytes), large}), 10*time.Second)
+	require.Equal(t, 3*time.Second, GetDefaultDeadline(Prepared{Input: make([]byte, small.Bytes), Work: small}))
+	require.Greater(t, GetDefaultDeadline(Prepared{Input: make([]byte, large.Bytes), Work: large}), 10*time.Second)
 }
 
 func TestSlowOrLargeScansDoNotDistortLaterEstimates(t *testing.T) {

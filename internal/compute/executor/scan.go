@@ -74,7 +74,11 @@ func (d Detector) Scan(ctx context.Context, input []byte, coreCount int) (result
 	return d.buildResult(parts)
 }
 
-func executePart(ctx context.Context, kind string, part job.Part, defect workmodel.Defect, input []byte, wait sandbox.WaitFunc) (output []byte, err error) {
+func executePart(ctx context.Context, kind string, part job.Part, defect workmodel.Defect, input []byte, wait sandbox.WaitFunc) ([]byte, error) {
+	return executeObserved(ctx, kind, part, defect, input, wait, nil)
+}
+
+func executeObserved(ctx context.Context, kind string, part job.Part, defect workmodel.Defect, input []byte, wait sandbox.WaitFunc, observe frameObserver) (output []byte, err error) {
 	defer recoverPanic(&err)
 	if kind == job.KnownScanKind {
 		return scanKnownImage(ctx, defect, input, wait)
@@ -83,7 +87,7 @@ func executePart(ctx context.Context, kind string, part job.Part, defect workmod
 	if err != nil {
 		return nil, err
 	}
-	detector.defect, part.Count = defect, max(part.Count, 1)
+	detector.defect, detector.observeFrame, part.Count = defect, observe, max(part.Count, 1)
 	found, err := detector.scanPart(ctx, input, part, wait)
 	if err != nil {
 		return nil, err

@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// maxTextBytes bounds a reply, far above any valid output.
-	maxTextBytes = 1 << 20
+	// maxTextBytes bounds a reply, above any valid output with a picture of a megapixel.
+	maxTextBytes = 2 << 20
 	// Niceness is that of other programs, such as ffmpeg, which may use many threads. A Process keeps its parent's
 	// priority, because an admitted scan must not starve on a busy computer (journal/scan-isolation.md).
 	Niceness = 5

@@ -71,6 +71,23 @@ type Request struct {
 	Ticket *Ticket
 	// OnDiscard, unless nil, is called in place of the observers when the ledger discards the job; see Ticket.Withdraw.
 	OnDiscard func(Status)
+	// Local, unless nil, is the job's outcome. No drone then learns of the job.
+	Local *LocalExecution
+}
+
+// LocalExecution is an execution on the requester's own computer.
+type LocalExecution struct {
+	Output []byte
+	// Err fails the job. It may wrap ErrExecutorDied.
+	Err              error
+	Queued, Executed time.Duration
+}
+
+func (e *LocalExecution) getOutcome() outcome {
+	if errors.Is(e.Err, ErrExecutorDied) {
+		return outcome{state: Failed, reason: ReasonExecutorCrashed, detail: "the job repeatedly crashed the handheld's scan process"}
+	}
+	return getExecutionOutcome(e.Output, e.Err)
 }
 
 func (q *Request) validate() error {

@@ -113,6 +113,12 @@ func (r *Requester) Submit(request Request) (Status, error) {
 		SizeBytes: job.work.Bytes, Deadline: request.Deadline, AllowLate: request.AllowLate, Urgent: request.Urgent,
 		SubmittedAt: r.environment.Clock.WallTime().Add(-request.Age), State: Pending,
 	}
+	if local := request.Local; local != nil {
+		job.Placement.Holder, job.Timing = r.environment.Self.ID, Timing{ResultReceived: request.Age, Queued: local.Queued, Executed: local.Executed}
+		r.addJob(job)
+		r.writeOutcome(job, local.getOutcome(), request.Age > job.Deadline)
+		return job.published, nil
+	}
 	if !job.AllowLate {
 		job.Ticket = cmp.Or(request.Ticket, &Ticket{})
 		job.firstTicket, job.onDiscard = job.Ticket, request.OnDiscard
@@ -134,7 +140,7 @@ func (r *Requester) checkCapacity(request *Request) error {
 	for _, job := range r.open.All() {
 		inputBytes += len(job.input)
 	}
-	if request.AllowLate {
+	if request.AllowLate && request.Local == nil {
 		storeBytes += len(request.Input)
 	}
 	switch {

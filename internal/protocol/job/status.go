@@ -105,3 +105,8 @@ type Status struct {
 	// isRefusalPostponed reports that a restarted handheld is still asking for the outcome of a job that it would refuse.
 	isRefusalPostponed bool
 }
+
+// IsLocal reports whether the requester has executed the job itself; see Request.Local.
+func (s *Status) IsLocal() bool {
+	return s.Placement.Holder == s.ID.Requester.ID && s.Placement.Holder != 0
+}

@@ -29,9 +29,9 @@ func NewSampler(environment *mesh.Environment, network Network) *Sampler {
 	return &Sampler{environment: environment, network: network, conditionAt: environment.Clock.Now() + conditionInterval}
 }
 
-// RecordJob counts status if it is final. It suits job.Requester.Observe.
+// RecordJob counts status if it is an outcome of the swarm. It suits job.Requester.Observe.
 func (s *Sampler) RecordJob(status job.Status) {
-	if !status.State.IsFinal() {
+	if !status.State.IsFinal() || status.IsLocal() {
 		return
 	}
 	if s.unsent == nil {

@@ -28,7 +28,9 @@ type Options struct {
 	IsDetached bool
 	// TrustsSidecar sets video.Sidecar.IsChosen.
 	TrustsSidecar bool
-	// ParallelCount limits the jobs in progress. RetryCount limits the retries of each refused one.
+	// FallsBackToHandheld follows a refusal by a scan on the handheld, which is no retry.
+	FallsBackToHandheld bool
+	// ParallelCount limits the jobs in progress; zero adapts the limit to their latency. RetryCount limits the retries of each refused one.
 	ParallelCount, RetryCount int
 	// ReadImage returns the content of a file that is no video. Its error wraps ErrInput.
 	ReadImage func(path string) ([]byte, error)
@@ -39,25 +41,33 @@ type Options struct {
 // Submitter has the swarm scan files. It is safe for concurrent use.
 type Submitter struct {
 	Options
-	// jobSlots is a semaphore of ParallelCount, which images and the frames of all videos share.
-	jobSlots chan struct{}
+	// limiter is shared by the images and the frames of all videos.
+	limiter *limiter
 }
 
-// NewSubmitter requires a positive options.ParallelCount.
+// NewSubmitter returns a Submitter without jobs.
 func NewSubmitter(options Options) *Submitter {
-	return &Submitter{options, make(chan struct{}, options.ParallelCount)}
+	return &Submitter{options, newLimiter(options.ParallelCount)}
+}
+
+// GetReadAheadCount returns how many images or frames a source that has no list of files should offer at once.
+func (s *Submitter) GetReadAheadCount() int {
+	const defaultCount = 16
+	return cmp.Or(s.ParallelCount, defaultCount)
 }
 
 // SubmitFiles passes the result of each of paths to onResult, which must be safe for concurrent use. It stops
 // at an error of onResult, and once the handheld is unreachable.
 func (s *Submitter) SubmitFiles(ctx context.Context, paths []string, onResult func(Result) error) error {
 	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(s.ParallelCount)
 	for _, path := range paths {
+		release := s.limiter.acquireSlot(&s.limiter.files)
 		if groupCtx.Err() != nil {
+			release()
 			break
 		}
 		group.Go(func() error {
+			defer release()
 			result := s.submitFile(groupCtx, path)
 			err := onResult(result)
 			if err == nil && IsUnreachable(result.Err) {
@@ -96,16 +106,22 @@ func (s *Submitter) SubmitImage(ctx context.Context, path string, content []byte
 
 // runJob submits a failed job once more if retriesFailure is set. It always does so for a job whose result is in doubt.
 func (s *Submitter) runJob(ctx context.Context, request client.JobRequest, retriesFailure bool) Result {
-	s.jobSlots <- struct{}{}
-	defer func() { <-s.jobSlots }()
+	defer s.limiter.acquireSlot(&s.limiter.jobs)()
 	request.Name = strings.ToValidUTF8(request.Name[:min(len(request.Name), service.MaxNameBytes)], "")
 	request.IdempotencyKey = cmp.Or(request.IdempotencyKey, client.NewIdempotencyKey()) // a request that fails may have started its job
 	submit, result := s.Handheld.RunJob, Result{BatchLabel: request.Batch}
 	if s.IsDetached {
 		submit = s.Handheld.SubmitJob
 	}
+	mayFallBack := s.FallsBackToHandheld
 	for attempt, isRescanned := 0, false; result.Err == nil; attempt++ {
 		submitted, err := submit(ctx, request)
+		if getProblemCode(err) == "local_scan_unavailable" && s.Request.ScanOn != client.ScanOnHandheld {
+			request.ScanOn, attempt = client.ScanOnSwarm, attempt-1 // the handheld has proved faulty since the command began
+			continue
+		}
+		isShed := getProblemCode(err) == "overloaded"
+		s.limiter.recordOutcome(submitted, isShed || submitted.Reason == "overloaded" || submitted.Reason == "upload_timeout")
 		result.Job, result.Err = nil, err
 		if submitted.ID != "" {
 			result.Job = &submitted
@@ -126,6 +142,10 @@ func (s *Submitter) runJob(ctx context.Context, request client.JobRequest, retri
 			request.RetryOf, attempt, isRescanned = submitted.ID, attempt-1, true
 			continue
 		}
+		if mayFallBack && (isShed || submitted.State == client.JobRefused) {
+			request.ScanOn, result.Err, attempt, mayFallBack = client.ScanOnHandheld, nil, attempt-1, false
+			continue
+		}
 		if delay == 0 || delay > maxRetryDelay || attempt == s.RetryCount {
 			break
 		}
@@ -134,4 +154,12 @@ func (s *Submitter) runJob(ctx context.Context, request client.JobRequest, retri
 	}
 	result.setError(result.Err)
 	return result
+}
+
+// getProblemCode returns "" unless err is an answer of the API.
+func getProblemCode(err error) string {
+	if problem, isProblem := errors.AsType[*client.Problem](err); isProblem {
+		return problem.Code
+	}
+	return ""
 }

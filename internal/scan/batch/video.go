@@ -77,9 +77,9 @@ func (s *Submitter) SubmitVideo(ctx context.Context, clip Video) Result {
 		}
 		return scan, err
 	}
-	report, err := filter.scanVideo(ctx, clip.Source, clip.Sidecar, s.ParallelCount, scanFrame)
+	report, err := filter.scanVideo(ctx, clip.Source, clip.Sidecar, s.GetReadAheadCount(), scanFrame)
 	for attempt := 1; errors.Is(err, video.ErrDecoderKilled) && !video.IsStream(clip.Source) && attempt < video.MaxDecoderAttemptCount && ctx.Err() == nil; attempt++ {
-		report, err = filter.scanVideo(ctx, clip.Source, clip.Sidecar, s.ParallelCount, scanFrame) // the earlier frames find their jobs again
+		report, err = filter.scanVideo(ctx, clip.Source, clip.Sidecar, s.GetReadAheadCount(), scanFrame) // the earlier frames find their jobs again
 	}
 	if _, isProblem := errors.AsType[*client.Problem](err); ctx.Err() != nil {
 		err = context.Cause(ctx)

@@ -70,6 +70,7 @@ func newFrameRequest(submitted client.Video, clipDigest string, frame video.Fram
 			// A request that is repeated after its record was deleted finds the same jobs. Another ffmpeg may decode a frame differently.
 			IdempotencyKey: fmt.Sprintf("video/%s/%s/%t/%09d/%.8x", submitted.ID, submitted.Kind, submitted.Urgent, frame.Offset.Milliseconds(), sha256.Sum256(frame.JPEG)),
 		},
+		ScanOn: client.ScanOnAny,
 		Labels: service.Labels{Name: frame.FormatName(service.ShortenName(submitted.Name)), Source: frame.FormatSource(clipDigest)},
 	}
 }

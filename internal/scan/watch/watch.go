@@ -90,7 +90,7 @@ func ScanDirectory(ctx context.Context, submitter *batch.Submitter, directory, s
 	}
 	w.OnNotice(fmt.Sprintf("Watching %s; press Ctrl-C to stop.", directory))
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(w.ParallelCount)
+	group.SetLimit(w.GetReadAheadCount())
 	for previous := map[string]fileVersion{}; ctx.Err() == nil; {
 		previous = w.submitWritten(ctx, group, previous)
 		realtime.Sleep(ctx, listingInterval)

@@ -15,7 +15,11 @@ import (
 // explainJob states in English where a job stands, and why it was placed there or refused.
 func explainJob(current client.Job) string {
 	cause := cmp.Or(current.Detail, current.Reason)
-	if current.Reason == string(job.ReasonExecutionFailed) {
+	switch {
+	case current.Reason != string(job.ReasonExecutionFailed):
+	case current.IsLocal:
+		cause = "the handheld could not process the input: " + cause
+	default:
 		cause = "the drone could not process the input: " + cause
 	}
 	if current.Reason == string(job.ReasonUnknownKind) {
@@ -35,6 +39,9 @@ func explainJob(current client.Job) string {
 		return "Outcome unknown: " + cause + ". Submit the image again."
 	case client.JobSucceeded:
 		text = "Result committed " + formatSeconds(current.Timing.CommittedMS) + " after submission."
+		if current.IsLocal {
+			text = "Scanned locally, on the handheld. " + text
+		}
 	case client.JobAccepted:
 		text = describeCopies(current.Drones, current.CopyCount) + "; waiting for the result."
 	case client.JobPending:

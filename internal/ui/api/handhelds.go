@@ -72,7 +72,7 @@ func listGuests(e *exchange) error {
 func convertStatus(status service.Status) client.Status {
 	return client.Status{
 		Contact: convertContact(status.Contact), Position: status.Position, HandheldPosition: status.HandheldPosition, Drones: convertAll(status.Drones, mesh.NodeID.String),
-		OpenJobCount: status.OpenJobCount, OpenMessageCount: status.OpenMessageCount, InboxCursor: status.InboxCursor, InboxReadCursor: status.InboxReadCursor,
+		ScanCoreCount: status.ScanCoreCount, OpenJobCount: status.OpenJobCount, OpenMessageCount: status.OpenMessageCount, InboxCursor: status.InboxCursor, InboxReadCursor: status.InboxReadCursor,
 		IsRecovering: status.IsRecovering, IsRevoked: status.IsRevoked, Faults: status.Faults,
 	}
 }

@@ -38,6 +38,10 @@ func (s *Server) submitJob(e *exchange) error {
 			RetryOf: e.parseString("retry_of"), ShouldReport: e.parseBool("report", true),
 		},
 	}
+	request.ScanOn = client.ScanTarget(e.parseString("scan_on"))
+	if !slices.Contains([]client.ScanTarget{"", client.ScanOnSwarm, client.ScanOnHandheld, client.ScanOnAny}, request.ScanOn) {
+		e.rejectParameter("scan_on", string(request.ScanOn), "swarm, handheld or any")
+	}
 	if request.Source != "" && !frameSourcePattern.MatchString(request.Source) {
 		e.rejectParameter("source", request.Source, "a video's SHA-256, a frame's offset in milliseconds and a digest of its pixels, separated by slashes")
 	}
@@ -243,7 +247,7 @@ func convertJob(source service.Job) client.Job {
 	converted := client.Job{
 		ID: source.ID.String(), State: client.JobState(source.State), Kind: source.Kind, Name: source.Name,
 		SizeBytes: source.SizeBytes, DeadlineMS: source.Deadline.Milliseconds(), AllowLate: source.AllowLate, Urgent: source.Urgent,
-		SubmittedAt: source.SubmittedAt.UTC(), Late: source.Late, Drones: convertDronePair(source.Drones), CopyCount: source.GetCopyCount(),
+		SubmittedAt: source.SubmittedAt.UTC(), Late: source.Late, IsLocal: source.IsLocal(), Drones: convertDronePair(source.Drones), CopyCount: source.GetCopyCount(),
 		Attempts: source.Attempts, FencedResults: source.FencedResults, ReportMessageID: source.ReportMessageID,
 		Batch: source.Batch, Source: source.Source, SubmittedBy: source.Phone, InputSHA256: hex.EncodeToString(source.InputSHA256), RetryOf: source.RetryOf, RetriedAs: source.RetriedAs,
 		Finding: source.GetFinding(), Report: source.Report, IsReportWithdrawn: source.IsReportWithdrawn, IsRecovering: source.IsRecovering, IsOverdue: source.IsOverdue,
@@ -254,7 +258,7 @@ func convertJob(source service.Job) client.Job {
 			QueuedMS: timing.Queued.Milliseconds(), ExecutedMS: timing.Executed.Milliseconds(),
 		},
 	}
-	if placement := source.Placement; placement.Holder != 0 {
+	if placement := source.Placement; placement.Holder != 0 && !source.IsLocal() {
 		converted.Placement = &client.Placement{
 			Ingress: placement.Ingress.String(), Holder: placement.Holder.String(), Standby: placement.Standby.String(),
 			PredictedFinishMS: placement.PredictedFinish.Milliseconds(), PathSurvival: placement.PathSurvival,

@@ -158,6 +158,12 @@ paths:
         - {name: deadline, in: query, schema: {type: string}, description: "A duration such as 3s, at most 24h. The default is 3 s for each started megabyte, or more for many pixels."}
         - {name: allow_late, in: query, schema: {type: boolean, default: false}, description: "Wait out overload, lost coverage and restarts instead of being refused."}
         - {name: urgent, in: query, schema: {type: boolean, default: false}}
+        - name: scan_on
+          in: query
+          schema: {type: string, enum: [swarm, handheld, any], default: swarm}
+          description: >-
+            With handheld, the handheld scans the image itself, and answers with the outcome whatever the wait (409 if it cannot).
+            With any, the job takes whichever first has room, a core of the handheld or the swarm. A repeated key returns its job, wherever that ran.
         - {name: report, in: query, schema: {type: boolean, default: true}, description: Send a survivor report if the scan finds people.}
       requestBody:
         description: The input itself, 1 byte to 16 MiB.
@@ -716,7 +722,7 @@ components:
           type: string
           enum: [invalid_request, unauthorized, cross_site_request, not_found, method_not_allowed, too_large, unsupported_media_type, host_not_allowed,
             unknown_recipient, idempotency_key_conflict, too_many_uploads, too_many_jobs, overloaded, outbox_full, internal_error, unavailable, store_full, store_unreadable, ffmpeg_missing,
-            forbidden, https_required, handheld_revoked, recipient_revoked, input_gone, input_mismatch, conflict, attachment_unavailable, incident_changed, maydays_unknown]
+            forbidden, https_required, handheld_revoked, recipient_revoked, input_gone, input_mismatch, conflict, attachment_unavailable, incident_changed, maydays_unknown, local_scan_unavailable]
     Position:
       type: object
       required: [latitude, longitude]
@@ -750,6 +756,7 @@ components:
             position: {$ref: "#/components/schemas/Position"}
             handheld_position: {$ref: "#/components/schemas/Position", description: "It is position, unless that is the last report of the caller's own browser."}
             drones: {type: array, items: {type: string}, description: The drones that the handheld has a link to.}
+            scan_core_count: {type: integer, description: "The cores on which the handheld can scan images itself."}
             open_job_count: {type: integer}
             open_message_count: {type: integer, description: Sent and not yet delivered.}
             inbox_cursor: {type: integer, format: int64}
@@ -833,6 +840,7 @@ components:
         size_bytes: {type: integer}
         deadline_ms: {type: integer}
         allow_late: {type: boolean}
+        local: {type: boolean, description: The handheld has scanned the image itself.}
         urgent: {type: boolean}
         submitted_at: {type: string, format: date-time}
         late: {type: boolean}

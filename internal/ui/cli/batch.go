@@ -13,6 +13,7 @@ import (
 // batchSummary counts the results of one command.
 type batchSummary struct {
 	fileCount, succeededCount, positiveCount, unscannedCount, skippedCount, openCount, refusedCount, failedCount int
+	localCount                                                                                                   int // of the succeeded images
 	firstErr                                                                                                     error
 	lastReported                                                                                                 *client.Job // the latest job that has a survivor report
 	reportedBatch                                                                                                string      // the label of its request
@@ -37,6 +38,9 @@ func (s *batchSummary) addJob(result batch.Result) {
 		}
 	case result.State == client.JobSucceeded:
 		s.succeededCount++
+		if result.IsLocal {
+			s.localCount++
+		}
 		switch result.Finding {
 		case client.FindingPeople, client.FindingHotSpots:
 			s.positiveCount++
@@ -55,6 +59,9 @@ func (s *batchSummary) addJob(result batch.Result) {
 func (s *batchSummary) String() string {
 	text := fmt.Sprintf("%s: %d succeeded (%d with detections), %d refused, %d failed",
 		fold.FormatCount(s.fileCount, "file"), s.succeededCount, s.positiveCount, s.refusedCount, s.failedCount)
+	if s.localCount > 0 {
+		text += fmt.Sprintf(", %d scanned locally", s.localCount)
+	}
 	if s.unscannedCount > 0 {
 		text += fmt.Sprintf(", %d NOT SEARCHED because the detector cannot work on all or a part of them", s.unscannedCount)
 	}

@@ -39,6 +39,9 @@ func escapeText(text string) string {
 
 // summarizeJob keeps a scan that found nobody distinct from an image that was not scanned.
 func summarizeJob(job client.Job) string {
+	if job.IsLocal {
+		return summarizeOutcome(job) + " (local scan)"
+	}
 	if job.Correction == nil {
 		return summarizeOutcome(job)
 	}
@@ -93,6 +96,9 @@ func formatJob(job client.Job) string {
 		lines = append(lines, splitLines("Output: "+string(job.Result)+string(job.Output))...)
 	}
 	lines = append(lines, job.Explanation)
+	if job.IsLocal && job.RetryOf != "" {
+		lines = append(lines, "It replaces job "+job.RetryOf+", which keeps its own outcome.")
+	}
 	if job.Report != nil && job.Report.State != client.ReportPreparing {
 		lines = append(lines, job.Report.Explanation)
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -26,10 +27,14 @@ const (
 	reportTimeout = 3 * time.Second
 )
 
+const scanOnAuto = "auto"
+
+var scanTargets = []string{scanOnAuto, string(client.ScanOnSwarm), string(client.ScanOnHandheld)}
+
 type submitOptions struct {
 	commonOptions
 	batch.Options
-	watchedDirectory, format string
+	watchedDirectory, format, scanOn string
 }
 
 func newSubmitCommand() *cobra.Command {
@@ -39,6 +44,7 @@ func newSubmitCommand() *cobra.Command {
 		Short: "Have the swarm scan images and videos for survivors",
 		Long: `Submits one job per file and waits for the outcomes. A directory stands for the images and videos below it, and "-" for standard input.
 A video, or the URL of an RTSP or MJPEG stream, needs ffmpeg and becomes one job per selected frame.
+The handheld scans an image itself if the swarm refuses it, and shares the work of a batch; see --scan-on.
 
 Exit codes: 0 all succeeded, 2 invalid usage or input, 3 refused, 4 failed, 5 no API.`,
 		Example: `  swarmnet submit thermal.jpg
@@ -58,17 +64,19 @@ Exit codes: 0 all succeeded, 2 invalid usage or input, 3 refused, 4 failed, 5 no
 	flags.StringVar(&options.Request.Batch, "batch", "", "`LABEL` under which these jobs are listed, shown and withdrawn together (default for several files: their directory, the time and a code)")
 	flags.StringVar(&options.watchedDirectory, "watch", "", "scan each image or video that appears below `DIRECTORY` once, also across restarts, until interrupted; implies --allow-late")
 	flags.BoolVar(&options.IsDetached, "no-wait", false, "print the job IDs once the handheld has recorded the jobs")
-	flags.IntVar(&options.ParallelCount, "parallel", 4, "number of jobs in progress at one time")
+	flags.IntVar(&options.ParallelCount, "parallel", 0, "number of jobs in progress at one time (default: as many as keep the links and the cores busy)")
+	flags.StringVar(&options.scanOn, "scan-on", scanOnAuto, "swarm, handheld, or auto: one image goes to the handheld after a refusal, and several use both")
 	flags.IntVar(&options.RetryCount, "retries", 0, fmt.Sprintf("how often to resubmit a refused job after its retry hint (default 0 for one image, otherwise %d)", batchRetryCount))
 	flags.StringVar(&options.format, "format", formatText, "output: text, json (one object per line), csv (one row per file) or geojson")
 	AddTrustFlag(command, &options.TrustsSidecar)
 	registerCompletion(command, "format", cobra.FixedCompletions(outputFormats, cobra.ShellCompDirectiveNoFileComp))
+	registerCompletion(command, "scan-on", cobra.FixedCompletions(scanTargets, cobra.ShellCompDirectiveNoFileComp))
 	registerCompletion(command, "kind", cobra.FixedCompletions([]string{executor.KindPerson, executor.KindHotspot}, cobra.ShellCompDirectiveNoFileComp))
 	return command
 }
 
 func (o *submitOptions) runCommand(command *cobra.Command, arguments []string) error {
-	if o.ParallelCount < 1 || o.RetryCount < 0 {
+	if o.ParallelCount < 1 && command.Flags().Changed("parallel") || o.RetryCount < 0 {
 		return fmt.Errorf("%w: --parallel is %d and --retries is %d, expected at least 1 and 0", errUsage, o.ParallelCount, o.RetryCount)
 	}
 	if isWatching := o.watchedDirectory != ""; isWatching == (len(arguments) > 0) {
@@ -77,14 +85,21 @@ func (o *submitOptions) runCommand(command *cobra.Command, arguments []string) e
 	if !slices.Contains(outputFormats, o.format) || o.isJSON && o.format != formatText && o.format != formatJSON {
 		return WrapUsageError(command, fmt.Errorf("--format is %q, expected one of %v, and no other beside --json", o.format, outputFormats))
 	}
+	if !slices.Contains(scanTargets, o.scanOn) {
+		return WrapUsageError(command, fmt.Errorf("--scan-on is %q, expected one of %v", o.scanOn, scanTargets))
+	}
 	o.isJSON = o.isJSON || o.format == formatJSON
 	paths, skipped, listErr := batch.ListFiles(arguments)
-	if (len(paths) != 1 || video.IsVideo(paths[0])) && !command.Flags().Changed("retries") {
+	isBatch := len(paths) != 1 || video.IsVideo(paths[0])
+	if isBatch && !command.Flags().Changed("retries") {
 		o.RetryCount = batchRetryCount
 	}
 	ctx := command.Context()
 	handheld, err := o.connectToHandheld(ctx)
 	if err != nil {
+		return err
+	}
+	if err := o.selectScanTarget(ctx, handheld, isBatch); err != nil {
 		return err
 	}
 	output, err := newBatchOutput(command, &o.commonOptions, o.format, len(paths))
@@ -118,6 +133,23 @@ func (o *submitOptions) runCommand(command *cobra.Command, arguments []string) e
 		command.PrintErrf("The survivor reports form the batch %q.\n", label)
 	}
 	return cmp.Or(output.summary.getError(), checkReport(command, handheld, output.summary.lastReported))
+}
+
+// selectScanTarget applies --scan-on. With auto, a command that waits for no result leaves all scans to the swarm.
+func (o *submitOptions) selectScanTarget(ctx context.Context, handheld *client.Handheld, isBatch bool) error {
+	if o.scanOn != scanOnAuto {
+		o.Request.ScanOn = client.ScanTarget(o.scanOn)
+		return nil
+	}
+	if o.IsDetached || !slices.Contains(executor.GetBuiltInKinds(), strings.ToLower(o.Request.Kind)) {
+		return nil
+	}
+	status, err := handheld.GetStatus(ctx)
+	o.FallsBackToHandheld = status.ScanCoreCount > 0
+	if o.FallsBackToHandheld && (isBatch || o.Request.AllowLate && len(status.Drones) == 0) {
+		o.Request.ScanOn = client.ScanOnAny
+	}
+	return err
 }
 
 func (o *submitOptions) watchDirectory(ctx context.Context, output *batchOutput) error {

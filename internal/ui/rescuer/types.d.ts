@@ -16,6 +16,7 @@ interface Status extends Contact {
   position?: Position;
   handheld_position?: Position;
   drones: string[];
+  scan_core_count?: number;
   inbox_cursor: number;
   inbox_read_cursor: number;
   recovering?: boolean;
@@ -165,6 +166,7 @@ interface Job {
   reason?: string;
   submitted_at: string;
   allow_late: boolean;
+  local?: boolean;
   urgent: boolean;
   late: boolean;
   result?: Scan;

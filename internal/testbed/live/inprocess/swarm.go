@@ -70,6 +70,9 @@ type Options struct {
 	WrapStore func(store.Store) store.Store
 	// DrawDefect, if not nil, returns the defect of a scan that a drone starts. It runs on the event loop.
 	DrawDefect func(drone mesh.NodeID) workmodel.Defect
+	// ScanCoreCount is the number of cores on which the handhelds scan. DrawDefect is called for those scans too, with the
+	// ID zero and on any goroutine.
+	ScanCoreCount int
 	// StoreBytes is the capacity of the store that all nodes share. Zero selects the default.
 	StoreBytes int64
 }
@@ -165,8 +168,14 @@ func (s *Swarm) addNodes() (closeNodes func() error) {
 		s.keyrings = append(s.keyrings, keyring)
 		s.addNode(nodes, nodes.NewNodeConfig(device.ID, keyring, store.WithPrefix(log, device.ID.String()+"/")))
 	}
+	scanners := service.NewScannerPool(s.Options.ScanCoreCount, func(scanner *executor.LocalScanner) {
+		if drawDefect := s.Options.DrawDefect; drawDefect != nil {
+			scanner.DrawDefect = func() workmodel.Defect { return drawDefect(0) }
+		}
+	})
+	nodes.ServiceConfig.LocalScanners = scanners
 	s.Service = service.New(nodes.ServiceConfig)
-	return func() error { return errors.Join(log.Close(), nodes.Close()) }
+	return func() error { return errors.Join(scanners.Close(), log.Close(), nodes.Close()) }
 }
 
 func (s *Swarm) newNodeSet() (nodes *nodeset.Set) {

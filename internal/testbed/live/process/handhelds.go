@@ -50,6 +50,7 @@ func newHandheldRole(p *process) (role, error) {
 		for index, node := range h.nodes {
 			config.Members[index].Presence = node.Presence
 		}
+		config.LocalScanners = service.NewScannerPool(p.Interactive.ScanCoreCount, nil) // its processes end with this one
 		h.service = service.New(config)
 		return h, h.serveAPI()
 	}

@@ -77,9 +77,10 @@ type Spec struct {
 
 // Interactive configures a swarm that serves users until it is stopped.
 type Interactive struct {
-	Token   string // of the HTTP API
-	HasLoad bool   // offer the scenario's load, without end
-	HasTAK  bool   // serve a TAK gateway on each of the first two handhelds
+	Token         string // of the HTTP API
+	HasLoad       bool   // offer the scenario's load, without end
+	HasTAK        bool   // serve a TAK gateway on each of the first two handhelds
+	ScanCoreCount int    // on which the handhelds of each process scan images themselves
 	// TAKDirectory receives the gateways' certificate authorities and data packages. Empty selects plain TCP.
 	TAKDirectory string
 }

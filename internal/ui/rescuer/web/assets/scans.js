@@ -77,7 +77,7 @@ function createJobCard(committed) {
   const isScanned = job.finding && !UNSUITABLE_TITLES[job.result?.verdict ?? ""];
   return createNode(`article.card.${label.style}`, { key: job.id, "data-state": job.state },
     createLabel(label, "h3"),
-    createNode("p.muted", {}, joinParts(job.name, formatTime(job.submitted_at), job.urgent && "urgent", job.late && "late")),
+    createNode("p.muted", {}, joinParts(job.name, formatTime(job.submitted_at), job.local && "scanned locally, on the handheld", job.urgent && "urgent", job.late && "late")),
     job.correction && createLabel({ style: "problem", text: CORRECTION_TEXTS[job.correction.state] }),
     job.finding === "nobody" && !job.result?.resolution_m && createNode("p.muted", {}, "The ground resolution is unknown, so a person may have been too small to detect."),
     job.finding && createWarnings(job.result?.warnings),

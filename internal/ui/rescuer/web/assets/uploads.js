@@ -16,6 +16,7 @@ const PARALLEL_JOB_COUNT = 3;
 const INPUT_LIFETIME_MS = 24 * 3600_000;
 const FILE_SAVE_TIMEOUT_MS = 5000;
 const PERMANENT_REASONS = ["execution_failed", "unknown_kind"];
+const BUILT_IN_KINDS = ["person", "hotspot"];
 const OUTAGE_REASONS = ["no_coverage", "no_standby", "restarted"];
 
 /**
@@ -82,7 +83,7 @@ export function enqueueFiles(files, options) {
   acquireLease(recordTakeover); // before another tab sees entries whose files are not yet saved
   enqueueVideos(files.filter(isVideoOrTelemetry), { ...options, batch });
   for (const file of files.filter((other) => !isVideoOrTelemetry(other))) {
-    queue.saveValue(attachFile({ key: createKey(), fileKey: createKey(), name: file.name, parameters: { ...options, batch, name: [...file.name].slice(0, 60).join("") } }, file));
+    queue.saveValue(attachFile({ key: createKey(), fileKey: createKey(), name: file.name, parameters: { ...options, batch, scan_on: files.length > 1 ? "any" : undefined, name: [...file.name].slice(0, 60).join("") } }, file));
   }
 }
 
@@ -92,10 +93,13 @@ export function supplyFile(upload, file) {
   else queue.updateValue(upload.key, { error: `${file.name} is another image.` });
 }
 
-/** Submits each job's image again, without a binding deadline. @param {Job[]} jobs */
-export function retryJobs(jobs) {
+/** @param {string | boolean | undefined} kind */
+const canScanLocally = (kind) => Boolean(state.status.scan_core_count) && BUILT_IN_KINDS.includes(String(kind));
+
+/** Submits each job's image again, without a binding deadline. @param {Job[]} jobs @param {string} [target] the API's scan_on */
+export function retryJobs(jobs, target) {
   for (const { id, name = "", urgent } of jobs.filter(canRetry)) {
-    queue.saveValue({ key: `retry-${id}`, fileKey: loadInputs()[id]?.fileKey ?? createKey(), name, parameters: { retry_of: id, urgent, allow_late: true } });
+    queue.saveValue({ key: `retry-${id}`, fileKey: loadInputs()[id]?.fileKey ?? createKey(), name, parameters: { retry_of: id, urgent, allow_late: true, scan_on: target } });
   }
 }
 
@@ -140,6 +144,8 @@ async function submitUpload(upload, signal) {
     retryAfterOutage([job]);
   } catch (error) {
     if (signal.aborted) return; // the tab that holds the lease repeats the upload with the same key
+    const code = error instanceof Problem ? error.code : "";
+    if (code === "local_scan_unavailable") return queue.updateValue(upload.key, { parameters: { ...upload.parameters, scan_on: "any" } });
     fileSaves.delete(upload.key);
     const fileError = error instanceof Problem && { input_gone: "Neither this page nor the handheld has the image any more.", input_mismatch: "That file is another image." }[error.code];
     queue.updateValue(upload.key, { error: fileError || getErrorText(error), needsFile: Boolean(fileError) });
@@ -176,8 +182,19 @@ function releaseInputs(jobs) {
 /** Whether this browser submits the image of job again once a drone is in range. @param {Job} job */
 export const awaitsCoverage = ({ id }) => Boolean(loadInputs()[id]?.refused);
 
+/** Has the handheld scan the image of each of jobs that this browser has submitted and the swarm has refused. @param {Job[]} jobs */
+function scanRefusedLocally(jobs) {
+  for (const job of jobs.filter(({ state: jobState, kind }) => jobState === "refused" && canScanLocally(kind))) {
+    const { refused: _awaited, ...input } = loadInputs()[job.id] ?? { isRetried: true };
+    if (input.isRetried) continue;
+    retryJobs([job], "handheld");
+    saveValue("inputs", { ...loadInputs(), [job.id]: { ...input, isRetried: true } });
+  }
+}
+
 /** Records those of jobs that an outage has refused, and retries each recorded one once, as soon as a drone is in range. @param {Job[]} jobs */
 function retryAfterOutage(jobs) {
+  scanRefusedLocally(jobs);
   for (const job of jobs.filter(({ state: jobState, reason = "" }) => jobState === "refused" && OUTAGE_REASONS.includes(reason))) {
     const input = loadInputs()[job.id];
     if (input && !input.refused && !input.isRetried) saveValue("inputs", { ...loadInputs(), [job.id]: { ...input, refused: job } });
