@@ -3,6 +3,7 @@ package identity
 import (
 	"bytes"
 	"cmp"
+	"crypto/cipher"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -41,6 +42,16 @@ func (r *Roster) Get(id mesh.NodeID) (Certificate, bool) {
 
 // GetFingerprint returns a short public name of the mission authority.
 func (r *Roster) GetFingerprint() string { return fmt.Sprintf("%x", r.authority[:8]) }
+
+// NewRosterCipher returns a cipher whose key everybody can derive who has had the roster, including revoked devices. It hides data
+// from outsiders, and proves no origin. The key depends on a public key that is never transmitted.
+func (m *Membership) NewRosterCipher() cipher.AEAD {
+	secret := bytes.Clone(m.roster.authority)
+	if certificates := m.roster.certificates; len(certificates) > 0 {
+		secret = append(secret, certificates[0].VerificationKey[:]...)
+	}
+	return NewCipher(expandKey(secret, "swarmnet roster key 1"))
+}
 
 func (r *Roster) encode(signingKey ed25519.PrivateKey) []byte {
 	buffer := append(wire.Buffer(rosterMagic), r.authority...)

@@ -78,7 +78,14 @@ func (s *Server) ObserveCaller(signalDBm float64) {
 // PrepareAccessBeacon sends the next beacon at full power on a channel with radar detection. A handheld may send there only
 // while it hears a drone, and so could not ask a quiet one for more power.
 func (s *Server) PrepareAccessBeacon() {
-	if s.channel.HasRadarDetection && s.reach.backoffDB > 0 {
+	if s.channel.HasRadarDetection {
+		s.BoostPower()
+	}
+}
+
+// BoostPower sends the next frames at full power, for boostTime.
+func (s *Server) BoostPower() {
+	if s.reach.backoffDB > 0 || s.boostEndTime != mesh.Never {
 		now := s.environment.Clock.Now()
 		s.boostEndTime = now + boostTime
 		s.updateReach(now)

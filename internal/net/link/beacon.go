@@ -77,7 +77,7 @@ func (l *localNode) rotateBeaconKeys() error {
 
 func (r *radioInterface) sendBeacon() {
 	l, b := r.local, &r.beacon
-	address := [interfaceCount]radio.Address{radio.BroadcastMesh, radio.BroadcastAccess}[r.kind]
+	address := broadcastAddresses[r.kind]
 	if l.now >= b.enrollmentTime && l.selector == nil {
 		b.enrollmentTime = l.now + enrollmentInterval
 		if r.kind == InterfaceMesh && r.hasCarrierSense && len(l.table.up) > 0 && l.table.up[0].Peer.ID.IsDrone() {

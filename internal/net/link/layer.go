@@ -74,6 +74,8 @@ type localNode struct {
 
 	overheardHandler func(data []byte)
 
+	broadcastHandler BroadcastHandler
+
 	meshFilter     MeshFilter
 	isMeshFiltered bool // a beacon has shown that the mesh channel is shared
 
@@ -280,6 +282,8 @@ func (l *Layer) receivePacket(packet radio.Packet) {
 		switch packet.Data[0] {
 		case packetData, packetOverhearable:
 			isValid = l.handshaker.receiveData(&packet)
+		case packetMeshBroadcast, packetAccessBroadcast:
+			isValid = l.receiveBroadcast(&packet)
 		case packetCall:
 			isValid = l.receiveCall(&packet)
 		case packetMeshBeacon, packetAccessBeacon:

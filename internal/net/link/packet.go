@@ -13,15 +13,17 @@ import (
 // The first byte of a packet holds the protocol version in its high four bits and the packet type.
 // All integers are little-endian.
 const (
-	packetData         = 0x60 + iota // receiver index (3), packet number (4), sealed body
-	packetMeshBeacon                 // sender (4), key ID (4), counter (4), sealed timestamp (2), status (5) and payload
-	packetAccessBeacon               // as packetMeshBeacon
-	packetInitiation                 // sender (4), Noise message
-	packetResponse                   // sender (4), Noise message
-	packetSolicitation               // sender (4), and in a broadcast the solicited drone (4)
-	packetBulletin                   // a signed enrollment or revocation
-	packetCall                       // destination (4), a packetData; it is broadcast
-	packetOverhearable               // as packetData, with the length of the body without its frames (1) and those frames before the sealed part
+	packetData            = 0x60 + iota // receiver index (3), packet number (4), sealed body
+	packetMeshBeacon                    // sender (4), key ID (4), counter (4), sealed timestamp (2), status (5) and payload
+	packetAccessBeacon                  // as packetMeshBeacon
+	packetInitiation                    // sender (4), Noise message
+	packetResponse                      // sender (4), Noise message
+	packetSolicitation                  // sender (4), and in a broadcast the solicited drone (4)
+	packetBulletin                      // a signed enrollment or revocation
+	packetCall                          // destination (4), a packetData; it is broadcast
+	packetOverhearable                  // as packetData, with the length of the body without its frames (1) and those frames before the sealed part
+	packetMeshBroadcast                 // the data of Layer.Broadcast
+	packetAccessBroadcast               // the same
 )
 
 const (

@@ -16,6 +16,14 @@ func (r *Router) GetPathCost(id mesh.NodeID) float64 {
 	return float64(r.drone.routes.getDistance(id)) / hopDistance
 }
 
+// GetNextDrone returns the first hop of a drone's route to the drone id, or 0 if it has none. The routes to id form a tree.
+func (r *Router) GetNextDrone(id mesh.NodeID) mesh.NodeID {
+	if r.drone == nil || int(id) >= len(r.drone.routes.routes) || r.drone.routes.routes[id].via == nil {
+		return 0
+	}
+	return r.drone.routes.routes[id].via.id
+}
+
 // GetListedPosition returns the position in the link list of drone. Only a shared channel has such lists.
 func (r *Router) GetListedPosition(drone mesh.NodeID) (geo.Point, bool) {
 	if r.drone == nil || int(drone) >= len(r.drone.updater.lists) {

@@ -62,6 +62,7 @@ type Router struct {
 	*neighborTable
 	*forwarder
 	*flooder
+	*broadcaster
 	environment *mesh.Environment
 	role        role
 	drone       *droneRole // nil on a handheld
@@ -93,6 +94,7 @@ func New(config Config) (*Router, error) {
 	}
 	r.forwarder.role = r.role
 	r.flooder = newFlooder(r.forwarder)
+	r.broadcaster = newBroadcaster(r.forwarder, r.drone, r.access.server)
 	config.Link.SetHandler((*linkHandler)(r))
 	return r, nil
 }
@@ -106,6 +108,7 @@ func (r *Router) Tick() {
 	}
 	if r.drone != nil {
 		r.drone.runTimers(r.environment.Clock.Now())
+		r.relayWaves()
 	}
 }
 

@@ -213,3 +213,23 @@ func TestLinkStateSpreadsToDronesWithoutASharedChannel(t *testing.T) {
 	w.requireDelivery(drone(0), drone(droneCount-1), "out")
 	w.requireDelivery(drone(droneCount-1), handheld(0), "back")
 }
+
+func TestWaveReachesEveryNodeWithFewBroadcasts(t *testing.T) {
+	for name, test := range map[string]struct {
+		positions         []geo.Point
+		maxBroadcastCount uint64
+	}{
+		"square": {newSquare(6, 1), 18},
+		"line":   {[]geo.Point{{}, {X: 4}, {X: 8}, {X: 12}, {X: 16}, {X: 20}}, 7},
+	} {
+		w := newWiFiSwarm(t, test.positions)
+		origin := w.drones[len(w.drones)-1]
+		require.True(t, w.getRouter(origin).Broadcast(testProtocol, []byte(name)))
+		w.GetEnvironment(origin).WakeBy(0)
+		w.Run(200 * time.Millisecond)
+		for _, id := range append(w.drones[:len(w.drones)-1], handheld(0)) {
+			require.Equal(t, []reception{{w.GetEnvironment(origin).Self, name}}, w.received[id], "%s, %s", name, id)
+		}
+		require.LessOrEqual(t, w.GetCounters()["route_mesh_broadcasts"], test.maxBroadcastCount, name)
+	}
+}

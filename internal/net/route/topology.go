@@ -104,6 +104,7 @@ type topology struct {
 	twoHopDBm    float64       // the signal of a link that costs two hops
 	startTime    time.Duration // of the first beacon
 	hasReviewed  bool
+	heardCount   int // MeshSurroundings.HeardCount as of the latest review
 
 	heard   []*heardDrone // by drone ID
 	ranking []*heardDrone // strongest first, as of the latest review
@@ -280,7 +281,7 @@ func (t *topology) adaptRadio(now time.Duration) {
 			surroundings.MaxRangeMetres, surroundings.MinSignalDBm = max(surroundings.MaxRangeMetres, h.rangeMetres), min(surroundings.MinSignalDBm, h.expectedDBm)
 		}
 	}
-	if t.radio != nil {
+	if t.heardCount = surroundings.HeardCount; t.radio != nil {
 		t.radio.Adapt(surroundings)
 	}
 }

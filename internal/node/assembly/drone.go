@@ -64,7 +64,7 @@ func NewDrone(config Config, runner job.Runner) (*Drone, error) {
 	})
 	n.AllHands = allhands.NewLog(allhands.Config{
 		Environment: environment, Network: n.Router, Keyring: config.Keyring, Store: config.Store, CapacityBytes: config.Tuning.Message.AllHandsLogBytes,
-		FindDistantDrone: n.custody.FindDistantDrone,
+		Broadcaster: n.Router, FindDistantDrone: n.custody.FindDistantDrone,
 	})
 	n.custodian = message.NewCustodian(message.CustodianConfig{
 		Environment: environment, Network: n.Router, Topology: n.Router, Navigator: config.Navigator, Keyring: config.Keyring,

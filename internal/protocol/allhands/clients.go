@@ -49,10 +49,13 @@ func (l *Log) updateClients() {
 	}
 }
 
-func (l *Log) pushToClients(e *entry) {
+// pushToClients delivers the new entry e, unless this drone broadcasts it to them, and schedules the offers that repair a loss.
+func (l *Log) pushToClients(e *entry, isBroadcast bool) {
 	for id, current := range l.clients.All() {
 		if e.pending.Has(id) {
-			l.queueEntry(id, e, 0)
+			if !isBroadcast {
+				l.queueEntry(id, e, 0)
+			}
 			if len(current.remaining) == 0 {
 				current.interval = 0
 				l.timers.ScheduleWithin(&current.timer, 2*minOfferInterval)

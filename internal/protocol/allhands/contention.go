@@ -42,9 +42,11 @@ func (l *Log) expediteEntry(e *entry) {
 	}
 }
 
+func (l *Log) isExpeditedEntry(e *entry) bool { return slices.Contains(l.expedited, e) }
+
 // isExpedited reports whether e goes to peer without waiting for a batch.
 func (l *Log) isExpedited(e *entry, peer mesh.NodeID) bool {
-	if !slices.Contains(l.expedited, e) {
+	if !l.isExpeditedEntry(e) || peer.IsDrone() && e.broadcastRoot != 0 {
 		return false
 	}
 	link, _ := l.network.GetLink(peer)

@@ -85,7 +85,10 @@ func (l *Log) queueEntry(peer mesh.NodeID, e *entry, flags recordFlags) *feed {
 		queue = &current.queues[queueRequestedUrgent]
 	} else if isUrgent {
 		queue = &current.queues[queueUrgent]
-		current.isAwaited = current.isAwaited || flags.has(flagConfirmation) || l.isExpedited(e, peer)
+		if current.isAwaited = current.isAwaited || flags.has(flagConfirmation); l.isExpedited(e, peer) {
+			current.isAwaited = true
+			l.timers.ScheduleWithin(&current.timer, 0) // the rate of expedited entries bounds these datagrams
+		}
 	}
 	queue.Set(e, queue.Get(e)|flags)
 	return current
@@ -130,9 +133,9 @@ func (l *Log) serveFeed(f *feed) {
 	}
 }
 
-// serveQueue returns the entries that it has sent to a drone.
+// serveQueue returns the entries that it has sent or offered to a drone.
 func (l *Log) serveQueue(peer mesh.NodeID, queue *ordered.Map[*entry, recordFlags], class mesh.Class) (forwarded []*entry) {
-	backlogBytes := l.network.GetBacklog(peer, class)
+	backlogBytes, hasHeader := l.network.GetBacklog(peer, class), false
 	for e, flags := range queue.All() {
 		if backlogBytes >= maxBacklogBytes {
 			break
@@ -144,14 +147,17 @@ func (l *Log) serveQueue(peer mesh.NodeID, queue *ordered.Map[*entry, recordFlag
 			l.environment.Counters["all_hands_deliveries"]++
 			flags |= selectFlag(l.IsDelivered(e.Predecessor, peer), flagPredecessorDelivered) | selectFlag(e.isUrgent(), flagUrgent)
 			backlogBytes += l.sendRecord(peer, class, &record{kind: kindDelivery, flags: flags, Entry: e.Entry, age: l.getAge(e)})
-		case peer.IsDrone() && (flags != 0 || !slices.Contains(e.covered, peer)):
-			if len(forwarded) == 0 {
+		case !peer.IsDrone() || flags == 0 && slices.Contains(e.covered, peer):
+		case flags == 0 && e.broadcastRoot != 0:
+			forwarded = append(forwarded, e)
+			backlogBytes += l.sendRecord(peer, class, &record{kind: kindOffer, Entry: e.Entry})
+		default:
+			if !hasHeader {
 				l.sendCovered(peer, class)
 			}
-			forwarded = append(forwarded, e)
+			forwarded, hasHeader = append(forwarded, e), true
 			l.environment.Counters["all_hands_forwards"]++
-			flags |= selectFlag(e.isDurable, flagDurable) | selectFlag(e.isCollecting(), flagCollecting)
-			backlogBytes += l.sendRecord(peer, class, &record{kind: kindEntry, flags: flags, Entry: e.Entry, age: l.getAge(e), pending: e.pending})
+			backlogBytes += l.sendRecord(peer, class, l.buildEntryRecord(e, flags))
 		}
 	}
 	return forwarded

@@ -26,6 +26,8 @@ type Inbox interface {
 	HandleDelivery(drone mesh.NodeID, delivery Delivery)
 	// HandleOffer reports whether the inbox needs the data of the entry id. If it has the entry, it calls Endpoint.Acknowledge.
 	HandleOffer(drone mesh.NodeID, id ID, isUrgent bool) (isNeeded bool)
+	// Contains reports whether the inbox has the entry id.
+	Contains(id ID) bool
 }
 
 // Outbox is the owner of a handheld's sent messages.
@@ -60,6 +62,7 @@ type Endpoint struct {
 	batcher    batcher
 	flushTimer timer.Timer
 	publisher
+	broadcastID ID // of the latest entry that came in a broadcast
 	directSender
 	urgentIntake, ordinaryIntake *intake
 }
@@ -85,7 +88,7 @@ func (e *Endpoint) sendRecord(drone mesh.NodeID, class mesh.Class, r *record, ma
 
 // Acknowledge sends drone the receipt of the entry id, which must be synced in the inbox.
 func (e *Endpoint) Acknowledge(drone mesh.NodeID, id ID) {
-	e.sendRecord(drone, mesh.ClassDeferred, &record{kind: kindReceipt, Entry: Entry{ID: id}}, receiptDelay)
+	e.sendRecord(drone, mesh.ClassDeferred, &record{kind: kindReceipt, Entry: Entry{ID: id}}, e.getReceiptDelay(id))
 }
 
 func (e *Endpoint) selectIntake(r *record) *intake {
@@ -108,6 +111,8 @@ func (e *Endpoint) HandleDatagram(origin mesh.Peer, payload []byte) {
 			return false
 		case r.kind == kindDelivery:
 			e.selectIntake(r).handleDelivery(drone, Delivery{r.Data, r.age, r.flags.has(flagPredecessorDelivered)})
+		case r.kind == kindEntry && r.root == drone:
+			e.handleBroadcastEntry(drone, r)
 		case r.kind == kindOffer:
 			e.selectIntake(r).handleOffer(drone, r.ID)
 		case r.kind == kindState:

@@ -39,6 +39,8 @@ type Config struct {
 	Store       store.Store
 	// CapacityBytes bounds the entries, in memory and on disk. Zero selects DefaultCapacityBytes.
 	CapacityBytes int
+	// Broadcaster may be nil. All entries are then flooded.
+	Broadcaster Broadcaster
 	// FindDistantDrone is custody.Manager.FindDistantDrone. If it is nil, no sender learns of a third copy.
 	FindDistantDrone func(partner mesh.NodeID) mesh.NodeID
 }
@@ -46,10 +48,11 @@ type Config struct {
 // Log is a drone's replica. All its methods run on the event loop.
 type Log struct {
 	table
-	network Network
-	batcher batcher
-	feeds   ordered.Map[mesh.NodeID, *feed]
-	clients ordered.Map[mesh.NodeID, *client]
+	network     Network
+	broadcaster Broadcaster
+	batcher     batcher
+	feeds       ordered.Map[mesh.NodeID, *feed]
+	clients     ordered.Map[mesh.NodeID, *client]
 	collector
 	expediter
 	repair
@@ -66,7 +69,7 @@ type Log struct {
 // NewLog recovers the entries from config.Store and registers with config.Network.
 func NewLog(config Config) *Log {
 	environment := config.Environment
-	l := &Log{network: config.Network, batcher: batcher{environment: environment, network: config.Network}, revocationCount: -1, findDistantDrone: config.FindDistantDrone}
+	l := &Log{network: config.Network, broadcaster: config.Broadcaster, batcher: batcher{environment: environment, network: config.Network}, revocationCount: -1, findDistantDrone: config.FindDistantDrone}
 	l.table = table{
 		environment: environment, timers: mesh.NewTimers(environment), store: config.Store, keyring: config.Keyring, onSynced: l.sendConfirmations,
 		capacityBytes: cmp.Or(config.CapacityBytes, DefaultCapacityBytes), items: setsync.NewMemorySet(), senderBytes: map[mesh.NodeID]int{},
@@ -145,7 +148,7 @@ func (l *Log) handleDatagram(peer mesh.Peer, payload []byte) {
 		case r.kind == kindQuery && isSender:
 			l.handleQuery(r)
 		case r.kind == kindRequest:
-			l.handleRequest(origin, r.ID)
+			l.handleRequest(origin, r)
 		case r.kind == kindReceipt && origin.IsHandheld():
 			l.handleReceipt(origin, r.ID)
 		case r.kind == kindThirdCopy:
@@ -158,6 +161,8 @@ func (l *Log) handleDatagram(peer mesh.Peer, payload []byte) {
 			l.handleEntry(origin, r, covered)
 		case r.kind == kindState:
 			l.handleState(origin, r, covered)
+		case r.kind == kindOffer:
+			l.handleOffer(origin, r.ID)
 		case r.kind == kindSync:
 			l.handleSync(peer, r)
 		default:
@@ -176,7 +181,7 @@ func (l *Log) addEntry(origin mesh.NodeID, r *record, isDurable bool) *entry {
 		l.updateClients()
 	}
 	if r.flags.has(flagCollecting) {
-		l.startCollection(e, origin)
+		l.startCollection(e, origin, r.root)
 	}
 	if !r.flags.has(flagRequested) {
 		l.expediteEntry(e)
@@ -186,7 +191,10 @@ func (l *Log) addEntry(origin mesh.NodeID, r *record, isDurable bool) *entry {
 		l.makeDurable(e)
 	}
 	l.evictTransients(e.Priority)
-	l.pushToClients(e)
+	if origin.IsHandheld() {
+		l.broadcastEntry(e)
+	}
+	l.pushToClients(e, e.broadcastRoot != 0 && (origin == e.broadcastRoot || origin.IsHandheld()))
 	l.timers.ScheduleWithin(&l.maintenanceTimer, maintenanceInterval)
 	return e
 }
@@ -203,8 +211,8 @@ func (l *Log) handleSubmission(r *record) {
 				return
 			}
 		}
-		r.flags |= flagCollecting
-		l.floodEntry(l.addEntry(r.ID.Sender.ID, r, isDurable), nil, 0)
+		r.flags, r.root = r.flags|flagCollecting, 0
+		l.forwardEntry(l.addEntry(r.ID.Sender.ID, r, isDurable), nil)
 	} else {
 		l.mergePending(r.ID, r.pending)
 	}
@@ -276,15 +284,21 @@ func (l *Log) handleEntry(origin mesh.NodeID, r *record, covered []mesh.NodeID) 
 	case r.flags.has(flagRequested):
 		l.floodState(l.addEntry(origin, r, isDurable).ID, []mesh.NodeID{origin}, 0)
 	default:
-		l.floodEntry(l.addEntry(origin, r, isDurable), covered, 0)
+		l.forwardEntry(l.addEntry(origin, r, isDurable), covered)
 	}
 	if e := l.entries.Get(r.ID); e != nil && e.isDurable && r.flags.has(flagConfirmation) && !l.isDraining {
 		l.awaitConfirmation(e, origin)
 	}
 }
 
-func (l *Log) handleRequest(origin mesh.NodeID, id ID) {
-	if e := l.entries.Get(id); e != nil && (origin.IsDrone() || e.pending.Has(origin)) {
+func (l *Log) handleRequest(origin mesh.NodeID, r *record) {
+	switch e := l.entries.Get(r.ID); {
+	case e == nil:
+	case origin.IsDrone() && r.flags.has(flagUrgent) && e.broadcastRoot != 0:
+		l.sendRecord(origin, mesh.ClassUrgent, l.buildEntryRecord(e, 0))
+	case r.flags.has(flagUrgent) && l.isExpeditedEntry(e) && e.pending.Has(origin):
+		l.queueEntry(origin, e, 0)
+	case origin.IsDrone() || e.pending.Has(origin):
 		l.queueEntry(origin, e, flagRequested)
 	}
 }

@@ -31,9 +31,10 @@ const (
 
 // collection is the state of an entry's first receipts.
 type collection struct {
-	parent    mesh.NodeID // the sender at the root; 0 once the collection has ended
-	changedAt time.Duration
-	covered   []mesh.NodeID // the drones that get the entry from others
+	parent        mesh.NodeID // the sender at the root; 0 once the collection has ended
+	broadcastRoot mesh.NodeID // 0 unless the root has broadcast the entry
+	changedAt     time.Duration
+	covered       []mesh.NodeID // the drones that get the entry from others
 }
 
 func (c *collection) isCollecting() bool { return c.parent != 0 }
@@ -59,8 +60,8 @@ type stateFlood struct {
 	flags   recordFlags
 }
 
-func (l *Log) startCollection(e *entry, parent mesh.NodeID) {
-	e.parent, e.changedAt = parent, e.arrivedAt
+func (l *Log) startCollection(e *entry, parent, broadcastRoot mesh.NodeID) {
+	e.parent, e.broadcastRoot, e.changedAt = parent, broadcastRoot, e.arrivedAt
 	l.collecting.Set(e.ID, e)
 }
 
@@ -176,7 +177,7 @@ func isSubset(a, b Recipients) bool {
 func (l *Log) queueReport(id ID) {
 	destination := id.Sender.ID
 	if e := l.entries.Get(id); e != nil && e.isCollecting() {
-		destination = e.parent
+		destination = l.findParent(e)
 	}
 	l.reports.Set(id, destination)
 	l.scheduleReports()

@@ -14,7 +14,7 @@ const (
 	kindState                           // drone to a drone or the sender: the pending recipients
 	kindQuery                           // sender to a drone: asks for kindState
 	kindRequest                         // to a drone: asks for kindEntry or kindDelivery
-	kindOffer                           // drone to a recipient: asks for kindReceipt or kindRequest
+	kindOffer                           // drone to a recipient, or after a broadcast to a drone: asks for kindReceipt or kindRequest
 	kindDelivery                        // drone to a recipient: the data of an entry
 	kindReceipt                         // recipient to a drone: the entry is synced in its inbox
 	kindCovered                         // drone to a drone: the drones that get the following records too
@@ -41,7 +41,7 @@ const (
 	flagUnknown
 	// flagPredecessorDelivered on kindDelivery means that the recipient has sent a receipt for Entry.Predecessor.
 	flagPredecessorDelivered
-	// flagUrgent on kindOffer and kindDelivery marks an urgent entry.
+	// flagUrgent on kindOffer and kindDelivery marks an urgent entry. On kindRequest it asks for a broadcast entry at once.
 	flagUrgent
 )
 
@@ -62,6 +62,7 @@ type record struct {
 	age     Age
 	pending Recipients
 	partner mesh.NodeID
+	root    mesh.NodeID // of kindEntry: the drone that has broadcast it, until its collection ends; otherwise 0
 	covered []mesh.NodeID
 }
 
@@ -77,7 +78,7 @@ func appendRecord(buffer wire.Buffer, r *record) wire.Buffer {
 		}
 		return buffer
 	case kindEntry:
-		return appendRecipients(appendAge(appendEntry(appendID(buffer, r.ID).Byte(byte(r.flags)), &r.Entry), r.age), r.pending)
+		return appendRecipients(appendAge(appendEntry(appendID(buffer, r.ID).Byte(byte(r.flags)).Node(r.root), &r.Entry), r.age), r.pending)
 	case kindState:
 		return appendRecipients(appendID(buffer, r.ID).Byte(byte(r.flags)).Node(r.partner), r.pending)
 	case kindDelivery:
@@ -102,6 +103,7 @@ func readRecord(reader *wire.Reader) (r record) {
 			r.covered = append(r.covered, reader.Node())
 		}
 	case kindEntry:
+		r.root = mesh.NodeID(reader.Count(int(mesh.MaxDroneID)))
 		r.Entry, r.age, r.pending = readEntry(reader, r.ID), readAge(reader), readRecipients(reader)
 	case kindState:
 		r.partner, r.pending = reader.Node(), readRecipients(reader)

@@ -183,6 +183,8 @@ func (n *testHandheld) HandleOffer(drone mesh.NodeID, id ID, _ bool) bool {
 	return !n.isInboxOff
 }
 
+func (n *testHandheld) Contains(id ID) bool { return n.hasReceived(id) }
+
 func (n *testHandheld) hasReceived(id ID) bool { return slices.Contains(n.received, id) }
 
 func (s *swarm) waitUntil(timeout time.Duration, description string, condition func() bool) {

@@ -298,6 +298,9 @@ func (r *receiver) HandleDelivery(drone mesh.NodeID, delivery allhands.Delivery)
 	}
 }
 
+// Contains implements allhands.Inbox.
+func (r *receiver) Contains(id allhands.ID) bool { return r.inbox.contains(ID(id)) }
+
 // HandleOffer implements allhands.Inbox.
 func (r *receiver) HandleOffer(drone mesh.NodeID, id allhands.ID, isUrgent bool) (isNeeded bool) {
 	if r.inbox.contains(ID(id)) {

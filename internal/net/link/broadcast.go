@@ -1,0 +1,28 @@
+package link
+
+import "github.com/vuhara/swarmnet/internal/net/radio"
+
+// MaxBroadcastBytes is the largest data that Broadcast accepts.
+const MaxBroadcastBytes = radio.MTU - 1
+
+var broadcastAddresses = [interfaceCount]radio.Address{InterfaceMesh: radio.BroadcastMesh, InterfaceAccess: radio.BroadcastAccess}
+
+// BroadcastHandler receives the data of Broadcast from any drone in range, with or without a link. The data is
+// unauthenticated and valid only during the call. It reports whether the data was valid.
+type BroadcastHandler func(kind Interface, data []byte, signalDBm float64) (isValid bool)
+
+// SetBroadcastHandler registers handler, which is called from Receive.
+func (l *Layer) SetBroadcastHandler(handler BroadcastHandler) { l.broadcastHandler = handler }
+
+// Broadcast transmits data once, ahead of all queues, without encryption or acknowledgement. It panics if data exceeds MaxBroadcastBytes.
+func (l *Layer) Broadcast(kind Interface, data []byte) {
+	if len(data) > MaxBroadcastBytes {
+		panic("link: data exceeds MaxBroadcastBytes")
+	}
+	l.packet = append(append(l.packet[:0], packetMeshBroadcast+byte(kind)), data...)
+	l.radio.Send(broadcastAddresses[kind], l.packet, radio.Marking{Category: radio.CategoryVoice, Kind: radio.KindUrgent})
+}
+
+func (l *localNode) receiveBroadcast(packet *radio.Packet) bool {
+	return l.broadcastHandler != nil && l.broadcastHandler(Interface(packet.Data[0]-packetMeshBroadcast), packet.Data[1:], packet.SignalDBm)
+}

@@ -1,0 +1,100 @@
+package allhands
+
+import (
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/base/timer"
+)
+
+// On a shared channel the root broadcasts an expedited entry, which nearly all nodes receive. The flood still follows, so that none
+// depends on that, but it carries only offers. A drone that has missed the broadcast requests the entry, and expedites it.
+// A handheld that has missed it is offered it, like any entry without a receipt. The receipts go along the routes to the root.
+// See journal/mayday-broadcast.md.
+
+// A drone offers a broadcast entry after minOfferDelay to maxOfferDelay. The broadcasts around it have then ended, and about half
+// of its neighbors have offered it first.
+const minOfferDelay, maxOfferDelay = 60 * time.Millisecond, 160 * time.Millisecond
+
+// Broadcaster is the part of a drone's routing layer that broadcasts.
+type Broadcaster interface {
+	// Broadcast sends payload to nearly all drones and handhelds. It returns false if the channel is not shared, or payload is too large.
+	Broadcast(protocol mesh.Protocol, payload []byte) bool
+	// GetNextDrone returns the first hop of the route to the drone id, or 0.
+	GetNextDrone(id mesh.NodeID) mesh.NodeID
+}
+
+func (l *Log) buildEntryRecord(e *entry, flags recordFlags) *record {
+	flags |= selectFlag(e.isDurable, flagDurable) | selectFlag(e.isCollecting(), flagCollecting)
+	return &record{kind: kindEntry, flags: flags, Entry: e.Entry, age: l.getAge(e), pending: e.pending, root: e.broadcastRoot}
+}
+
+// broadcastEntry broadcasts the new entry e, whose root is this drone, if that is expedited and the channel allows it.
+func (l *Log) broadcastEntry(e *entry) {
+	if l.broadcaster == nil || !l.isExpeditedEntry(e) {
+		return
+	}
+	sent := l.buildEntryRecord(e, 0)
+	if sent.root = l.environment.Self.ID; l.broadcaster.Broadcast(mesh.ProtocolAllHands, appendRecord(nil, sent)) {
+		l.environment.Counters["all_hands_broadcasts"]++
+		e.broadcastRoot = sent.root
+	}
+}
+
+// forwardEntry floods the new entry e, or its offers if it was broadcast.
+func (l *Log) forwardEntry(e *entry, covered []mesh.NodeID) {
+	if e.broadcastRoot == 0 {
+		l.floodEntry(e, covered, 0)
+		return
+	}
+	e.addCovered(covered)
+	delay := minOfferDelay + time.Duration(l.environment.Random.Int64N(int64(maxOfferDelay-minOfferDelay)))
+	l.timers.ScheduleAfter(&timer.Timer{Fire: func() { l.floodEntry(e, nil, 0) }}, delay)
+}
+
+// handleOffer takes a drone's offer of a broadcast entry. The offers of all neighbors are answered, in case one of them fails.
+func (l *Log) handleOffer(drone mesh.NodeID, id ID) {
+	if e := l.entries.Get(id); e != nil {
+		e.addCovered([]mesh.NodeID{drone})
+	} else if !l.tombstones.Has(id) && !l.evicted.Has(id) {
+		l.environment.Counters["all_hands_broadcast_requests"]++
+		l.sendRecord(drone, mesh.ClassUrgent, &record{kind: kindRequest, flags: flagUrgent, Entry: Entry{ID: id}})
+	}
+}
+
+// findParent returns the node to which this drone reports the receipts of e during its collection.
+func (l *Log) findParent(e *entry) mesh.NodeID {
+	if e.broadcastRoot != 0 && l.broadcaster != nil && !e.parent.IsHandheld() {
+		if next := l.broadcaster.GetNextDrone(e.broadcastRoot); next != 0 {
+			return next
+		}
+	}
+	return e.parent
+}
+
+// The receipts of a broadcast are spread over maxBroadcastReceiptDelay, or the handhelds of all cells would transmit at once.
+const maxBroadcastReceiptDelay = 350 * time.Millisecond
+
+// handleBroadcastEntry takes the broadcast of root. It requests a delivery instead if only that can tell whether the predecessor must be awaited.
+func (e *Endpoint) handleBroadcastEntry(root mesh.NodeID, r *record) {
+	drone := root
+	if len(e.config.Network.GetDroneLinks()) > 0 {
+		drone = e.config.Outbox.ChooseDrone(0, 0)
+	}
+	switch {
+	case !r.pending.Has(e.config.Environment.Self.ID) || e.config.Inbox.Contains(r.ID):
+	case r.Predecessor != (ID{}) && !e.config.Inbox.Contains(r.Predecessor):
+		e.sendRecord(drone, mesh.ClassUrgent, &record{kind: kindRequest, flags: flagUrgent, Entry: Entry{ID: r.ID}}, 0)
+	default:
+		e.broadcastID = r.ID
+		e.urgentIntake.handleDelivery(drone, Delivery{Data: r.Data, Age: r.age})
+	}
+}
+
+// getReceiptDelay returns the time for which the receipt of the entry id waits.
+func (e *Endpoint) getReceiptDelay(id ID) time.Duration {
+	if id != e.broadcastID {
+		return receiptDelay
+	}
+	return time.Duration(e.config.Environment.Random.Int64N(int64(maxBroadcastReceiptDelay)))
+}

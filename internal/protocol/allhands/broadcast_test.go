@@ -1,0 +1,90 @@
+package allhands
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
+)
+
+// lineBroadcaster passes a broadcast at once to the nodes of a line for which isReached holds.
+type lineBroadcaster struct {
+	swarm     *swarm
+	self      mesh.Peer
+	isReached func(mesh.NodeID) bool
+}
+
+func (b lineBroadcaster) Broadcast(_ mesh.Protocol, payload []byte) bool {
+	for index, drone := range b.swarm.drones {
+		if d(index) != b.self.ID && b.isReached(d(index)) {
+			drone.Process.After(0, func() { drone.handleDatagram(b.self, slices.Clone(payload)) })
+		}
+	}
+	for index, handheld := range b.swarm.handhelds {
+		if b.isReached(h(index)) {
+			handheld.Process.After(0, func() { handheld.HandleDatagram(b.self, slices.Clone(payload)) })
+		}
+	}
+	return true
+}
+
+func (b lineBroadcaster) GetNextDrone(id mesh.NodeID) mesh.NodeID {
+	if id > b.self.ID {
+		return b.self.ID + 1
+	}
+	return b.self.ID - 1
+}
+
+func newBroadcastingLine(t *testing.T, isReached func(mesh.NodeID) bool) *swarm {
+	s := newLine(t, 6, 18, 0)
+	s.Hold = 200 * time.Millisecond
+	for _, drone := range s.drones {
+		drone.broadcaster = lineBroadcaster{s, drone.environment.Self, isReached}
+	}
+	return s
+}
+
+func TestBroadcastEntryIsSentAgainOnlyForItsSecondCopy(t *testing.T) {
+	const sizeBytes = 600
+	s := newBroadcastingLine(t, func(mesh.NodeID) bool { return true })
+	var receivers []mesh.NodeID
+	s.Filter = func(datagram harness.Datagram) bool {
+		if len(datagram.Payload) > sizeBytes {
+			receivers = append(receivers, datagram.Destination)
+		}
+		return true
+	}
+	sent := s.publishEntry(0, PriorityMayday, sizeBytes, false)
+	s.waitUntil(10*time.Second, "the sender has every receipt", func() bool { return len(sent.pending) == 0 })
+	require.True(t, sent.isStored())
+	require.Equal(t, []mesh.NodeID{d(0), d(1)}, receivers)
+}
+
+func TestEveryNodeGetsABroadcastEntryWhateverTheLosses(t *testing.T) {
+	for seed := range uint64(12) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		s := newBroadcastingLine(t, func(mesh.NodeID) bool { return random.Uint64N(12) < seed })
+		sent := s.publishEntry(random.IntN(len(s.handhelds)), PriorityMayday, 200, true)
+		s.waitUntil(time.Second, "every drone has it", func() bool { return s.countCopies(sent.ID) == len(s.drones) })
+		s.waitUntil(2*time.Second, "every recipient has it", func() bool {
+			return !slices.ContainsFunc(s.handhelds, func(n *testHandheld) bool { return len(n.sent) == 0 && !n.hasReceived(sent.ID) })
+		})
+		s.waitUntil(10*time.Second, "the sender has every receipt", func() bool { return sent.pending.countHandhelds() == 1 })
+	}
+}
+
+func TestHandheldWithoutThePredecessorRequestsABroadcastEntry(t *testing.T) {
+	s := newBroadcastingLine(t, func(mesh.NodeID) bool { return true })
+	first := s.publishEntry(0, PriorityMayday, 200, false)
+	s.waitUntil(10*time.Second, "the sender has every receipt", func() bool { return len(first.pending) == 0 })
+	s.handhelds[5].received = nil // as after the loss of its disk
+	second := s.publishEntry(0, PriorityMayday, 200, false)
+	second.Predecessor = first.ID
+	s.waitUntil(100*time.Millisecond, "the handheld has it", func() bool { return s.handhelds[5].hasReceived(second.ID) })
+	require.Equal(t, uint64(1), s.sumCounter("all_hands_deliveries"))
+}
