@@ -21,6 +21,7 @@ func main() {
 	coverage := flag.Float64("coverage", 0, "directory coverage, 0 to 1, that the load waits for besides readiness")
 	hasNoGPS := flag.Bool("no-gps", false, "give no node a GPS fix")
 	meshRate := flag.Float64("mesh", -1, "send this many datagrams a second from drone to drone, instead of the scenario's messages")
+	copyRate := flag.Float64("copies", 0, "with -mesh, also send this many copies of 108 KB a second, each to a drone's nearest neighbor")
 	var overrides []string
 	flag.Func("set", "override a key of the scenario, as KEY=VALUE; may be repeated", func(override string) error {
 		overrides = append(overrides, override)
@@ -33,14 +34,14 @@ func main() {
 	}
 	overrides = append(overrides, fmt.Sprintf("seed=%d", *seed), fmt.Sprintf("duration_s=%f", duration.Seconds()))
 	for _, path := range flag.Args() {
-		if err := measureScenario(path, overrides, *coverage, *meshRate, *hasNoGPS); err != nil {
+		if err := measureScenario(path, overrides, *coverage, routing.MeshLoad{DatagramsPerS: *meshRate, CopiesPerS: *copyRate}, *hasNoGPS); err != nil {
 			log.Fatalf("%s: %v", path, err)
 		}
 	}
 }
 
-// measureScenario prints the result of routing.MeasureMesh, or that of routing.Measure if meshRate is negative.
-func measureScenario(path string, overrides []string, coverage, meshRate float64, hasNoGPS bool) error {
+// measureScenario prints the result of routing.MeasureMesh, or that of routing.Measure if load.DatagramsPerS is negative.
+func measureScenario(path string, overrides []string, coverage float64, load routing.MeshLoad, hasNoGPS bool) error {
 	s, err := scenario.LoadWithOverrides(path, overrides)
 	if err != nil {
 		return err
@@ -53,8 +54,8 @@ func measureScenario(path string, overrides []string, coverage, meshRate float64
 		Scenario string `json:"scenario"`
 		Seed     uint64 `json:"seed"`
 	}
-	if meshRate >= 0 {
-		result, err := routing.MeasureMesh(config, meshRate)
+	if load.DatagramsPerS >= 0 {
+		result, err := routing.MeasureMesh(config, load)
 		if err != nil {
 			return err
 		}

@@ -101,8 +101,15 @@ func (s *shard) newPort(id mesh.NodeID) channel.Endpoint {
 	return s.shaper.NewPort(id)
 }
 
-// getAirStatistics returns the figures of each channel during the load.
-func (s *Swarm) getAirStatistics() (statistics []wifi.Statistics) {
+// MeasureAir restricts GetAirStatistics to the scenario's duration from now.
+func (s *Swarm) MeasureAir() {
+	for _, current := range s.air {
+		current.Measure(s.getTraceTime(), s.getTraceTime()+s.Scenario.DurationS.Duration())
+	}
+}
+
+// GetAirStatistics returns the figures of each channel during the load.
+func (s *Swarm) GetAirStatistics() (statistics []wifi.Statistics) {
 	for _, current := range s.air {
 		statistics = append(statistics, current.GetStatistics())
 	}

@@ -99,7 +99,7 @@ func (s scenarioRun) runScenario(ctx context.Context, reportProgress func()) (*r
 			return nil, ctx.Err()
 		}
 	}
-	host := report.HostRecord{HostCount: 1, Cores: min(s.WorkerCount, len(s.shards)), ComputeMode: computeMode, LoadStart: s.loadStart, IsComplete: true, Errors: s.errors, Air: s.getAirStatistics()}
+	host := report.HostRecord{HostCount: 1, Cores: min(s.WorkerCount, len(s.shards)), ComputeMode: computeMode, LoadStart: s.loadStart, IsComplete: true, Errors: s.errors, Air: s.GetAirStatistics()}
 	for _, current := range s.machines {
 		host.CPUSeconds += current.processor.usedTime.Seconds()
 	}

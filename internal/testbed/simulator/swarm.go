@@ -303,9 +303,7 @@ func (s *Swarm) recordEvent(event history.Event) {
 func (s *Swarm) StartLoad() {
 	s.pollUntil(scenario.WarmUpLimit, s.IsReady)
 	s.loadStart, s.isLoadStarted = s.getTraceTime(), true
-	for _, current := range s.air {
-		current.Measure(s.loadStart, s.loadStart+s.Scenario.DurationS.Duration())
-	}
+	s.MeasureAir()
 	s.workers.Run(len(s.shards), func(index int) {
 		for _, current := range s.shards[index].machines {
 			if current.nodes[0].handheld != nil {

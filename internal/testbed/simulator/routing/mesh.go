@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"math/rand/v2"
@@ -10,7 +11,9 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/net/radio"
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/percentile"
+	"github.com/vuhara/swarmnet/internal/testbed/model/wifi"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator"
 )
 
@@ -20,10 +23,29 @@ const (
 	// to one of the nearestCount nearest drones.
 	anywhereShare, postShare, nearestCount = 0.2, 0.08, 3
 	urgentShare                            = 0.002
-	meshProbeBytes                         = 200
-	meshStepTime, meshDrainTime            = 2 * time.Millisecond, 5 * time.Second
-	sampleInterval                         = 250 * time.Millisecond
+	// A copy goes to the nearest drone in full packets. Its receiver and then its sender answer with one urgent datagram each.
+	copyChunkCount, copySignalBytes = 80, 40
+	meshProbeBytes                  = 200
+	meshStepTime, meshDrainTime     = 2 * time.Millisecond, 5 * time.Second
+	sampleInterval                  = 250 * time.Millisecond
 )
+
+// MeshLoad is the traffic of MeasureMesh.
+type MeshLoad struct{ DatagramsPerS, CopiesPerS float64 }
+
+// MeshChannel describes one channel between drones during the load.
+type MeshChannel struct {
+	Channel int `json:"channel"`
+	// Airtime is the mean number of frames on the air at once, and RateMbit the mean rate of the data frames.
+	Airtime  float64 `json:"airtime"`
+	RateMbit float64 `json:"rate_mbit"`
+	// GoodputMbit sums the packets of all hops without their retries.
+	GoodputMbit  float64 `json:"goodput_mbit"`
+	RetryPercent float64 `json:"retry_percent"`
+	FramesPerS   float64 `json:"frames_per_s"`
+	// QueueMS is the mean time of a packet in the radio's queue.
+	QueueMS float64 `json:"queue_ms"`
+}
 
 // MeshResult describes one run of MeasureMesh.
 type MeshResult struct {
@@ -33,6 +55,11 @@ type MeshResult struct {
 	P50MS       float64 `json:"p50_ms"`
 	P99MS       float64 `json:"p99_ms"`
 	UrgentP99MS float64 `json:"urgent_p99_ms"`
+	// A copy counts until the second of its signals has arrived.
+	CopyLossPercent float64       `json:"copy_loss_percent"`
+	CopyP50MS       float64       `json:"copy_p50_ms"`
+	CopyP99MS       float64       `json:"copy_p99_ms"`
+	Channels        []MeshChannel `json:"channels"`
 	// BusyPercent is the mean share of the time in which a drone senses its mesh channel as busy.
 	BusyPercent float64 `json:"busy_percent"`
 	MeanDegree  float64 `json:"mean_degree"`
@@ -49,6 +76,7 @@ type meshProbe struct {
 	probe
 	origin, destination mesh.NodeID
 	class               mesh.Class
+	hasChunk            [copyChunkCount]bool // of a copy, whose class is mesh.ClassBulk
 }
 
 type meshStudy struct {
@@ -68,28 +96,32 @@ type meshStudy struct {
 	pairCount, unreachablePairCount int
 }
 
-// MeasureMesh boots the swarm of config, and sends datagramsPerSecond datagrams from drone to drone with no retry, while the
+// MeasureMesh boots the swarm of config, and sends load from drone to drone with no retry, while the
 // scenario's events occur. It ignores the scenario's load.
-func MeasureMesh(config simulator.Config, datagramsPerSecond float64) (MeshResult, error) {
+func MeasureMesh(config simulator.Config, load MeshLoad) (MeshResult, error) {
 	swarm, err := simulator.NewSwarm(config)
 	if err != nil {
 		return MeshResult{}, err
 	}
-	w := &meshStudy{study: study{Swarm: swarm, payload: make([]byte, meshProbeBytes)}, surveys: map[mesh.NodeID]mesh.Channel{}, staleTimes: map[[2]mesh.NodeID]time.Duration{}}
+	w := &meshStudy{study: study{Swarm: swarm, payload: make([]byte, mesh.PacketPayloadBytes)}, surveys: map[mesh.NodeID]mesh.Channel{}, staleTimes: map[[2]mesh.NodeID]time.Duration{}}
 	w.random, w.FilterDatagram = rand.New(rand.NewPCG(w.Scenario.Seed, 0)), w.interceptMeshProbe
 	if !w.RunUntil(bootTimeout, w.IsReady) {
 		return MeshResult{}, errors.New("the swarm was not ready after " + bootTimeout.String())
 	}
 	result := MeshResult{ReadyS: w.Now().Seconds(), CountersPerS: map[string]float64{}}
 	w.ScheduleEvents()
+	w.MeasureAir()
 	start, duration := w.Now(), w.Scenario.DurationS.Duration()
-	bootCounters, controlBytes, credit := w.GetCounters(), w.getDroneControlBytes(), 0.0
+	bootCounters, controlBytes, credit, copyCredit := w.GetCounters(), w.getDroneControlBytes(), 0.0, 0.0
 	for elapsed := time.Duration(0); elapsed < duration; elapsed += meshStepTime {
 		if elapsed%sampleInterval == 0 {
 			w.sampleDrones()
 		}
-		for credit += datagramsPerSecond * meshStepTime.Seconds(); credit >= 1; credit-- {
+		for credit += load.DatagramsPerS * meshStepTime.Seconds(); credit >= 1; credit-- {
 			w.sendMeshProbe()
+		}
+		for copyCredit += load.CopiesPerS * meshStepTime.Seconds(); copyCredit >= 1; copyCredit-- {
+			w.sendCopy()
 		}
 		w.Run(start + elapsed + meshStepTime - w.Now())
 	}
@@ -101,6 +133,11 @@ func MeasureMesh(config simulator.Config, datagramsPerSecond float64) (MeshResul
 	}
 	w.Run(meshDrainTime)
 	w.summarizeMeshProbes(&result)
+	for index, statistics := range w.GetAirStatistics() {
+		if w.Scenario.GetWiFiProfile()[index].Role != radio.RoleAccess {
+			result.Channels = append(result.Channels, describeChannel(&statistics, duration))
+		}
+	}
 	return result, nil
 }
 
@@ -174,11 +211,37 @@ func (w *meshStudy) sendMeshProbe() {
 		p.class = mesh.ClassUrgent
 	}
 	if p.origin != p.destination && w.IsRunning(p.origin) {
-		binary.LittleEndian.PutUint32(w.payload, uint32(len(w.sent)))
+		w.sendDatagram(p.origin, p.destination, p.class, w.payload[:meshProbeBytes], len(w.sent), 0)
 		w.sent = append(w.sent, p)
-		w.GetStack(p.origin).Router.Send(p.destination, mesh.ProtocolTransfer, p.class, w.payload)
-		w.GetEnvironment(p.origin).WakeBy(0)
 	}
+}
+
+func (w *meshStudy) sendCopy() {
+	if len(w.drones) < 2 {
+		return
+	}
+	index := w.random.IntN(len(w.drones))
+	p := meshProbe{probe: probe{sendTime: w.Now()}, origin: w.drones[index], class: mesh.ClassBulk}
+	for _, p.destination = range w.nearest[index] {
+		if !w.IsRunning(p.origin) {
+			return
+		}
+		if link, isLinked := w.GetStack(p.origin).Router.GetLink(p.destination); isLinked && !link.IsSuspect {
+			for chunkIndex := range copyChunkCount {
+				w.sendDatagram(p.origin, p.destination, p.class, w.payload, len(w.sent), chunkIndex)
+			}
+			w.sent = append(w.sent, p)
+			return
+		}
+	}
+}
+
+// sendDatagram overwrites the start of payload with probeIndex and chunkIndex, and sends it.
+func (w *meshStudy) sendDatagram(origin, destination mesh.NodeID, class mesh.Class, payload []byte, probeIndex, chunkIndex int) {
+	binary.LittleEndian.PutUint32(payload, uint32(probeIndex))
+	payload[4] = byte(chunkIndex)
+	w.GetStack(origin).Router.Send(destination, mesh.ProtocolTransfer, class, payload)
+	w.GetEnvironment(origin).WakeBy(0)
 }
 
 // interceptMeshProbe takes the datagrams of mesh.ProtocolTransfer, which a swarm without jobs does not use.
@@ -186,18 +249,51 @@ func (w *meshStudy) interceptMeshProbe(receiver mesh.NodeID, datagram simulator.
 	if datagram.Protocol != mesh.ProtocolTransfer {
 		return true
 	}
-	if p := &w.sent[binary.LittleEndian.Uint32(datagram.Payload)]; p.latency == 0 {
-		p.latency = max(w.GetNodeTime(receiver)-p.sendTime, 1)
+	probeIndex, chunkIndex := int(binary.LittleEndian.Uint32(datagram.Payload)), int(datagram.Payload[4])
+	switch p := &w.sent[probeIndex]; {
+	case p.class != mesh.ClassBulk || chunkIndex > copyChunkCount:
+		p.latency = cmp.Or(p.latency, max(w.GetNodeTime(receiver)-p.sendTime, 1))
+	case chunkIndex == copyChunkCount:
+		w.sendDatagram(receiver, p.destination, mesh.ClassUrgent, make([]byte, copySignalBytes), probeIndex, copyChunkCount+1)
+	case !p.hasChunk[chunkIndex]:
+		if p.hasChunk[chunkIndex] = true; !slices.Contains(p.hasChunk[:], false) {
+			w.sendDatagram(receiver, p.origin, mesh.ClassUrgent, make([]byte, copySignalBytes), probeIndex, copyChunkCount)
+		}
 	}
 	return false
 }
 
+func describeChannel(statistics *wifi.Statistics, duration time.Duration) MeshChannel {
+	var all, data wifi.Usage
+	for _, usage := range statistics.Drones {
+		if all.Merge(usage); usage.Packets > 0 {
+			data.Merge(usage)
+		}
+	}
+	if data.Packets == 0 {
+		return MeshChannel{Channel: statistics.Channel}
+	}
+	megabits, retryShare := float64(data.Bytes)*8/1e6, float64(data.Retries)/float64(data.Packets)
+	return MeshChannel{
+		Channel: statistics.Channel, Airtime: all.Airtime.Seconds() / duration.Seconds(), RateMbit: megabits / data.Airtime.Seconds(),
+		GoodputMbit: megabits * (1 - retryShare) / duration.Seconds(), RetryPercent: 100 * retryShare, FramesPerS: float64(data.Frames) / duration.Seconds(),
+		QueueMS: 1000 * data.QueueTime.Seconds() / float64(max(data.FinishedPackets, 1)),
+	}
+}
+
 func (w *meshStudy) summarizeMeshProbes(result *MeshResult) {
-	latencies, lostCount := map[mesh.Class][]time.Duration{}, 0
+	latencies, lostCount, lostCopyCount, copyCount := map[mesh.Class][]time.Duration{}, 0, 0, 0
 	for _, p := range w.sent {
-		if p.latency > 0 {
+		if p.class == mesh.ClassBulk {
+			copyCount++
+		}
+		switch {
+		case p.latency > 0:
 			latencies[p.class] = append(latencies[p.class], p.latency)
-		} else if w.IsRunning(p.origin) && w.IsRunning(p.destination) {
+		case !w.IsRunning(p.origin) || !w.IsRunning(p.destination):
+		case p.class == mesh.ClassBulk:
+			lostCopyCount++
+		default:
 			lostCount++
 		}
 	}
@@ -208,7 +304,9 @@ func (w *meshStudy) summarizeMeshProbes(result *MeshResult) {
 		return 1000 * percentile.Get(latencies[class], share).Seconds()
 	}
 	result.P50MS, result.P99MS, result.UrgentP99MS = getPercentile(mesh.ClassMessage, 0.5), getPercentile(mesh.ClassMessage, 0.99), getPercentile(mesh.ClassUrgent, 0.99)
-	result.LossPercent = 100 * float64(lostCount) / float64(max(len(w.sent), 1))
+	result.LossPercent = 100 * float64(lostCount) / float64(max(len(w.sent)-copyCount, 1))
+	result.CopyP50MS, result.CopyP99MS = getPercentile(mesh.ClassBulk, 0.5), getPercentile(mesh.ClassBulk, 0.99)
+	result.CopyLossPercent = 100 * float64(lostCopyCount) / float64(max(copyCount, 1))
 	result.BusyPercent = 100 * float64(w.busyTime) / float64(max(w.surveyedTime, 1))
 	var staleSum time.Duration
 	for _, staleTime := range w.staleTimes {
