@@ -21,7 +21,7 @@ func main() {
 	coverage := flag.Float64("coverage", 0, "directory coverage, 0 to 1, that the load waits for besides readiness")
 	hasNoGPS := flag.Bool("no-gps", false, "give no node a GPS fix")
 	meshRate := flag.Float64("mesh", -1, "send this many datagrams a second from drone to drone, instead of the scenario's messages")
-	copyRate := flag.Float64("copies", 0, "with -mesh, also send this many copies of 108 KB a second, each to a drone's nearest neighbor")
+	copyRate := flag.Float64("copies", 0, "with -mesh, also send this many copies of 43 KB a second, each to a drone's nearest neighbor")
 	var overrides []string
 	flag.Func("set", "override a key of the scenario, as KEY=VALUE; may be repeated", func(override string) error {
 		overrides = append(overrides, override)

@@ -82,10 +82,7 @@ type burstTransport struct {
 }
 
 func newBurstTransport(n *Neighbor) *burstTransport {
-	return &burstTransport{
-		Neighbor: n, policy: &holdPolicies[n.radio.kind], deferredTime: mesh.Never,
-		third: thirdPath{batchMargin: n.local.environment.Random.Float64() * maxBatchMargin},
-	}
+	return &burstTransport{Neighbor: n, policy: &holdPolicies[n.radio.kind], deferredTime: mesh.Never}
 }
 
 func (b *burstTransport) recordDatagram(class mesh.Class) {
@@ -141,7 +138,7 @@ func (b *burstTransport) transmitPackets() time.Duration {
 	if r.isAckPending && b.local.now >= r.ackTime {
 		selected := b.third.getAnswerLane()
 		if !r.isAckPrompt {
-			selected = b.selectBatchRadio() + laneBatch
+			selected = b.selectRadio() + laneBatch
 		}
 		b.sendBarePacket(0, selected)
 	}
@@ -165,17 +162,10 @@ func (b *burstTransport) sendUrgent() {
 	if q.head == nil {
 		return
 	}
-	selected, byteCount := laneFast, q.backlogBytes+q.length*frameHeaderBytes
-	if b.prefersThird(0) {
-		selected += laneThird
-	}
-	// On another radio than theirs, the held datagrams only fill the last packet.
-	isBatchRadio := selected.isThird() == b.selectBatchRadio().isThird()
-	if isBatchRadio {
-		byteCount += b.getMessageBacklog() + b.GetBacklog(mesh.ClassControl)
-	}
+	selected := b.selectRadio() + laneFast
+	byteCount := q.backlogBytes + q.length*frameHeaderBytes + b.getMessageBacklog() + b.GetBacklog(mesh.ClassControl)
 	if byteCount <= maxVoiceBytes && s.lanes[laneVoice].segmentCount+s.lanes[laneThirdVoice].segmentCount < maxVoiceCount {
-		selected, isBatchRadio = selected-laneFast+laneVoice, false
+		selected = b.selectRadio() + laneVoice
 	}
 	for q.head != nil && s.canAddSegment(mesh.ClassUrgent) && b.getBytesInFlight(laneFast) < urgentWindowBytes {
 		content := s.addSegment(mesh.ClassUrgent, b.local.now)
@@ -185,7 +175,7 @@ func (b *burstTransport) sendUrgent() {
 		}
 		b.sendOnLane(content, selected, b.getUrgentAckDelay(selected))
 	}
-	if isBatchRadio && b.canSendBatch() {
+	if selected%laneThird == laneFast && b.canSendBatch() {
 		b.flushBatch(selected)
 	}
 }
@@ -244,10 +234,10 @@ func (b *burstTransport) sendBatch() time.Duration {
 	if dueTime := b.getBatchTime(); b.local.now < dueTime {
 		return dueTime
 	}
-	if b.hasRoomOnThird() {
+	if b.third.marginDB > 0 {
 		b.discoverThird()
 	}
-	first, r := b.selectBatchRadio(), &b.session.receiver
+	first, r := b.selectRadio(), &b.session.receiver
 	if b.radio.kind == InterfaceAccess && b.getMessageBacklog() >= fullBatchBytes || r.isAckPending && r.isAckPrompt {
 		b.flushBatch(first + laneFast)
 	} else {
@@ -261,7 +251,7 @@ func (b *burstTransport) flushBatch(selected lane) {
 	ackDelay := max(minBatchAckDelay, b.radio.contention.getWait(b.policy.ackDelay))
 	for b.canSendBatch() {
 		if b.getBatchBytesInFlight() >= batchWindowBytes {
-			selected = b.selectBatchRadio() + laneBatch
+			selected = b.selectRadio() + laneBatch
 		}
 		class := mesh.ClassMessage
 		if !b.hasDatagramFor(class) {

@@ -122,7 +122,7 @@ func (b *burstTransport) getMeanDelay(selected lane) time.Duration {
 func (b *burstTransport) describeLink(_ time.Duration, description *mesh.Link) {
 	rate, hold := b.getBytesPerSecond(), b.radio.contention.getWait(b.policy.hold)
 	freeRate := rate * b.getContention(b.selectBulkLane()).getFreeShare()
-	wait := b.getMeanDelay(b.selectBatchRadio()+laneBatch)/2 + getAirtime(float64(b.GetBacklog(mesh.ClassUrgent)+b.getMessageBacklog()), freeRate)
+	wait := b.getMeanDelay(b.selectRadio()+laneBatch)/2 + getAirtime(float64(b.GetBacklog(mesh.ClassUrgent)+b.getMessageBacklog()), freeRate)
 	description.Loss, description.BytesPerSecond, description.GrantedBytesPerSecond = b.segmentLoss, rate, freeRate
 	description.HasBulkRadio = b.selectBulkLane().isThird()
 	description.RadioBytesPerSecond = rate // a channel carries one link at a time

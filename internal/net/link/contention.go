@@ -49,7 +49,7 @@ func GetContentionWindows(role radio.Role) [radio.CategoryCount]radio.Contention
 	if role != radio.RoleAccess {
 		return [...]radio.ContentionWindow{
 			radio.CategoryVoice: {Min: 15, Max: 63}, radio.CategoryVideo: {Min: 31, Max: 255},
-			radio.CategoryBestEffort: {Min: 127, Max: 1023}, radio.CategoryBackground: {Min: 63, Max: 127},
+			radio.CategoryBestEffort: {Min: 127, Max: 1023}, radio.CategoryBackground: {Min: 127, Max: 511},
 		}
 	}
 	return [...]radio.ContentionWindow{

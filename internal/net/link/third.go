@@ -1,24 +1,24 @@
 package link
 
 import (
+	"cmp"
+	"math"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/net/radio"
 )
 
-// A link between two drones that both have a third radio uses it for bulk, unless its channel is much busier than the
-// mesh channel. The session is the same on both radios, so a segment that one loses can be repeated on the other.
+// Interference destroys the frames of weak links first, and the third radio has less power and more senders at once. Strong links
+// therefore take the third radio, and leave the mesh channel to the weak ones. The session is the same on both radios, so a segment
+// that one loses can be repeated on the other. See journal/two-channels.md.
 const (
 	// thirdCallInterval is the least time between two attempts to reach a neighbor's third radio.
 	thirdCallInterval = time.Second
-	// bulkBusyMargin is the busy share by which the third channel must exceed the mesh channel before bulk returns there.
-	bulkBusyMargin = 0.25
-	// Above crowdedBusyShare, other senders leave a link whose mesh signal is below minCrowdedSignalDBm only the narrow rates, which disturb them
-	// most. The mesh radio has more power and fewer senders at once. See journal/copy-slots.md.
-	crowdedBusyShare, minCrowdedSignalDBm = 0.45, -67
-	// Batches take the third radio while the mesh channel is busier than minSpillShare and than the third, and the third is
-	// less busy than maxSpillShare, which leaves room for bulk. Each link adds a random margin, so they move one by one.
-	minSpillShare, maxSpillShare, maxBatchMargin = 0.2, 0.45, 0.2
+	// A link takes the third radio from a mesh signal of evenSignalDBm if both channels are equally busy. That level moves by
+	// decibelsPerBusyShare with the difference of their busy shares, so the links move one by one.
+	evenSignalDBm, decibelsPerBusyShare = -66, 15
+	// hysteresisDB exceeds the error of a mean signal level. Bulk takes the third radio from bulkMarginDB less.
+	hysteresisDB, bulkMarginDB = 0.5, 3
 )
 
 // thirdPath is the state of a link's third radio.
@@ -29,9 +29,10 @@ type thirdPath struct {
 	isAnswerDue bool
 	isCalled    bool // by a probe on the third radio that awaits its answer there
 	isProbed    bool // and not heard since
-	batchMargin float64
-	callTime    time.Duration
-	meter       burstMeter
+	// marginDB is by how much the link is stronger than the third radio requires.
+	marginDB float64
+	callTime time.Duration
+	meter    burstMeter
 }
 
 func (t *thirdPath) recordArrival(packet *radio.Packet) {
@@ -60,6 +61,7 @@ func (b *burstTransport) readSurveys() {
 	if b.third.isUsable && !b.hasThirdRadio() {
 		b.abandonThird()
 	}
+	b.updateThirdMargin()
 }
 
 // discoverThird calls the neighbor on the third radio, whose answer shows its address and that it is in range.
@@ -70,28 +72,22 @@ func (b *burstTransport) discoverThird() {
 	}
 }
 
-// prefersThird reports whether the third radio works, and its channel is busier than the mesh channel by less than margin.
-func (b *burstTransport) prefersThird(margin float64) bool {
-	return b.third.isUsable && b.local.thirdContention.busyShare < b.radio.contention.busyShare+margin
+func (b *burstTransport) updateThirdMargin() {
+	busyExcess := b.local.thirdContention.busyShare - b.radio.contention.busyShare
+	marginDB := cmp.Or(b.meter.signalDBm, evenSignalDBm) - evenSignalDBm - decibelsPerBusyShare*busyExcess
+	b.third.marginDB = marginDB + math.Copysign(hysteresisDB, b.third.marginDB)
 }
 
-func (b *burstTransport) hasRoomOnThird() bool {
-	meshShare, thirdShare := b.radio.contention.busyShare, b.local.thirdContention.busyShare+b.third.batchMargin
-	return meshShare > minSpillShare+b.third.batchMargin && thirdShare < min(meshShare+maxBatchMargin/2, maxSpillShare)
-}
-
-// selectBatchRadio returns the first lane of the radio that carries batches.
-func (b *burstTransport) selectBatchRadio() lane {
-	if b.third.isUsable && b.hasRoomOnThird() {
+// selectRadio returns the first lane of the radio that carries all but bulk.
+func (b *burstTransport) selectRadio() lane {
+	if b.third.isUsable && b.third.marginDB > 0 {
 		return laneThird
 	}
 	return 0
 }
 
 func (b *burstTransport) selectBulkLane() lane {
-	signalDBm := b.meter.signalDBm
-	isTooWeak := signalDBm != 0 && signalDBm < minCrowdedSignalDBm && b.local.thirdContention.busyShare > crowdedBusyShare
-	if b.prefersThird(bulkBusyMargin) && !isTooWeak {
+	if b.third.isUsable && b.third.marginDB+bulkMarginDB > 0 {
 		return laneThirdBulk
 	}
 	return laneBulk

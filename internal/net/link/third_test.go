@@ -79,39 +79,32 @@ func TestBulkTakesTheThirdRadioAndFallsBackWhileThatFails(t *testing.T) {
 	assert.Zero(t, f.counters["link_stalls"]+f.counters["link_breaks"])
 }
 
-func TestBatchesTakeTheThirdRadioOnlyWhileItHasRoom(t *testing.T) {
-	f, _ := newThirdRadioFixture(t)
-	var role radio.Role
+func TestLinkSelectsItsRadioBySignalAndBusyShares(t *testing.T) {
+	f, air := newThirdRadioFixture(t)
+	var roles [radio.KindCount]radio.Role
 	f.observeSend = func(source mesh.NodeID, destination radio.Address, _ []byte, marking radio.Marking) {
-		if source == d(0) && marking.Kind == radio.KindMessage {
-			role = radio.Role(destination >> bandShift)
+		if source == d(0) {
+			roles[marking.Kind] = radio.Role(destination >> bandShift)
 		}
 	}
 	for _, c := range []struct {
-		meshShare, thirdShare float64
-		expected              radio.Role
-	}{{0.1, 0, radio.RoleMesh}, {0.8, 0.1, radio.RoleThird}, {0.8, 0.5, radio.RoleMesh}} {
-		f.otherBusyShare, f.thirdBusyShare = c.meshShare, c.thirdShare
-		f.run(4 * time.Second)
-		f.measureDatagram(d(0), d(1), mesh.ClassMessage) // it discovers the neighbor's third radio
-		f.measureDatagram(d(0), d(1), mesh.ClassMessage)
-		assert.Equal(t, c.expected, role, "%+v", c)
-	}
-}
-
-func TestWeakLinkLeavesACrowdedThirdChannel(t *testing.T) {
-	f, air := newThirdRadioFixture(t)
-	for _, c := range []struct {
-		signalDBm, busyShare float64
-		unused               radio.Role
-	}{{-73, 0.3, radio.RoleMesh}, {-73, 0.6, radio.RoleThird}, {-65, 0.6, radio.RoleMesh}} {
-		air.signalDBm, f.otherBusyShare, f.thirdBusyShare = c.signalDBm, c.busyShare, c.busyShare
+		signalDBm, meshShare, thirdShare float64
+		batchRole, bulkRole              radio.Role
+	}{
+		{-62, 0.5, 0.5, radio.RoleThird, radio.RoleThird},
+		{-68, 0.5, 0.5, radio.RoleMesh, radio.RoleThird},
+		{-73, 0.5, 0.5, radio.RoleMesh, radio.RoleMesh},
+		{-73, 0.8, 0.1, radio.RoleThird, radio.RoleThird},
+		{-62, 0.1, 0.8, radio.RoleMesh, radio.RoleMesh},
+	} {
+		air.signalDBm, f.otherBusyShare, f.thirdBusyShare = c.signalDBm, c.meshShare, c.thirdShare
 		for range 20 {
 			f.run(200 * millisecond)
-			air.bulkCounts = [radio.RoleCount]int{}
-			f.measureUpload(d(0), d(1), 60_000)
+			f.measureUpload(d(0), d(1), 20_000)
 		}
-		assert.Zero(t, air.bulkCounts[c.unused], "%+v", c)
+		f.measureDatagram(d(0), d(1), mesh.ClassMessage)
+		f.measureDatagram(d(0), d(1), mesh.ClassUrgent)
+		assert.Equal(t, []radio.Role{c.batchRole, c.batchRole, c.bulkRole}, []radio.Role{roles[radio.KindMessage], roles[radio.KindUrgent], roles[radio.KindBulk]}, "%+v", c)
 	}
 }
 

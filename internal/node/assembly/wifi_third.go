@@ -14,9 +14,9 @@ const (
 	// thirdCoverageClass covers 2,250 m. A longer link leaves its bulk on the mesh radio.
 	thirdCoverageClass     = 5
 	thirdRTSThresholdBytes = 3000
-	// thirdRateMask allows MCS 0 to 2, up to 88 Mbit/s. With more, rate control follows each quiet moment, and after the next
-	// interference falls to 20 MHz, which is four times as loud for all others. See journal/copy-slots.md.
-	thirdRateMask = 0b111
+	// thirdRateMask allows MCS 1 to 3, up to 117 Mbit/s. With more, rate control follows each quiet moment, and after the next
+	// interference falls to 20 MHz, which is four times as loud for all others. See journal/two-channels.md.
+	thirdRateMask = 0b1110
 	// thirdRetryInterval is the time between two attempts to return to a channel that a radar has barred.
 	thirdRetryInterval = time.Minute
 )

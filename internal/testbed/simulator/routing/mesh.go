@@ -22,9 +22,10 @@ const (
 	// Of the datagrams, anywhereShare go to any drone and postShare to or from the one at the command post. The others go
 	// to one of the nearestCount nearest drones.
 	anywhereShare, postShare, nearestCount = 0.2, 0.08, 3
-	urgentShare                            = 0.002
-	// A copy goes to the nearest drone in full packets. Its receiver and then its sender answer with one urgent datagram each.
-	copyChunkCount, copySignalBytes = 80, 40
+	urgentShare                            = 0.004
+	// A copy is the part of an upload that the nearest drone has not overheard, in full packets. Its receiver and then its
+	// sender answer with one urgent datagram each.
+	copyChunkCount, copySignalBytes = 32, 40
 	meshProbeBytes                  = 200
 	meshStepTime, meshDrainTime     = 2 * time.Millisecond, 5 * time.Second
 	sampleInterval                  = 250 * time.Millisecond
