@@ -66,7 +66,7 @@ func TestDronesOfOneChannelAreFarApartInASquareFleet(t *testing.T) {
 		for side := 4; side <= 32; side++ {
 			byChannel := map[int][]geo.Point{}
 			for index := range side * side {
-				channel, station := selectFirstChannel(index, side*side, channelCount), geo.Point{X: float64(index % side), Y: float64(index / side)}
+				channel, station := selectFirstChannel(index, side*side, channelCount, 1), geo.Point{X: float64(index % side), Y: float64(index / side)}
 				nearest := math.Inf(1)
 				for _, other := range byChannel[channel] {
 					nearest = min(nearest, station.Distance(other))
@@ -76,5 +76,25 @@ func TestDronesOfOneChannelAreFarApartInASquareFleet(t *testing.T) {
 			}
 			require.Len(t, byChannel, channelCount)
 		}
+	}
+}
+
+func TestDroneSharesItsFirstChannelWithAtMostOneNearDroneWhichIsAdjacent(t *testing.T) {
+	const channelCount, minDistance = 11, 3.5
+	for side := 4; side <= 32; side++ {
+		pairedCount := 0
+		for index := range side * side {
+			var near []int
+			for other := range side * side {
+				distance := math.Hypot(float64(index%side-other%side), float64(index/side-other/side))
+				if other != index && distance < minDistance && selectFirstChannel(other, side*side, channelCount, 2) == selectFirstChannel(index, side*side, channelCount, 2) {
+					near = append(near, other)
+				}
+			}
+			require.Subset(t, []int{index - 1, index + 1}, near, "drone %d of %d", index, side*side)
+			require.LessOrEqual(t, len(near), 1)
+			pairedCount += len(near)
+		}
+		require.GreaterOrEqual(t, pairedCount, side*(side-1))
 	}
 }

@@ -12,21 +12,30 @@ import (
 
 // Near drones overhear each other's uploads only if they share a channel, so a drone takes the channel of the region of the map
 // in which it flies. That needs no agreement. A channel with radar detection cannot be entered in flight, and a swarm that has such
-// channels gains more from them than from overhearing. Its drones keep their first channel until a radar bars it. See journal/overhearing.md.
+// channels gains more from them than from the map. Its drones form pairs by their IDs, and keep their first channel until a radar bars it.
+// See journal/overhearing.md and journal/access-airtime.md.
+
+// getGroupSize returns the number of adjacent drones that start on one channel.
+func (r *Radio) getGroupSize() int {
+	if r.IsMonitoring {
+		return 2
+	}
+	return 1
+}
 
 // selectFirstChannel returns the index among channelCount channels for the drone at index in a fleet of droneCount.
 // The choice cannot wait for a neighbor, because a channel with radar detection is usable at once only at the start,
 // and the position says little about where a drone will patrol. It assumes that the fleet is numbered along the rows
-// of a square, and shifts each row so that the drones of one channel form an even lattice. With any other
-// numbering it is as good as a random choice.
-func selectFirstChannel(index, droneCount, channelCount int) int {
+// of a square. Each groupSize adjacent drones of a row share a channel, and each row is shifted so that the groups of one
+// channel form an even lattice. With any other numbering it is as good as a random choice.
+func selectFirstChannel(index, droneCount, channelCount, groupSize int) int {
 	droneCount = max(droneCount, index+1)
-	rowCount, rowShift := int(math.Round(math.Sqrt(float64(droneCount)))), int(math.Round(math.Sqrt(float64(channelCount))))
+	rowCount, rowShift := int(math.Round(math.Sqrt(float64(droneCount)))), int(math.Round(math.Sqrt(float64(groupSize*channelCount))))
 	if droneCount <= channelCount {
 		return index
 	}
 	row := ((index+1)*rowCount - 1) / droneCount
-	return (index - row*droneCount/rowCount + row*rowShift) % channelCount
+	return (index - row*droneCount/rowCount + row*rowShift) / groupSize % channelCount
 }
 
 const (

@@ -72,7 +72,7 @@ type Server struct {
 // NewServer turns the radio on. droneCount is the size of the fleet.
 func NewServer(environment *mesh.Environment, accessRadio Radio, neighborhood Neighborhood, droneCount int) (*Server, error) {
 	s := &Server{environment: environment, radio: accessRadio, neighborhood: neighborhood, switchTime: mesh.Never, refusalTime: mesh.Never, boostEndTime: mesh.Never, nextSurveyTime: environment.Clock.Now(), startTime: environment.Clock.Now()}
-	s.channel = &s.radio.Channels[selectFirstChannel(environment.Self.ID.Index(), droneCount, len(s.radio.Channels))]
+	s.channel = &s.radio.Channels[selectFirstChannel(environment.Self.ID.Index(), droneCount, len(s.radio.Channels), s.radio.getGroupSize())]
 	s.plan = newChannelPlan(&s.radio, s.startTime)
 	s.channel = s.plan.selectChannel(s.channel, neighborhood.GetMotion(), s.startTime)
 	s.fullGossipEndTime = s.startTime + startDuration
