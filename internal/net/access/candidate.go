@@ -42,9 +42,12 @@ const (
 	unknownLoadDB, signalDecayDB = 3, 0.2
 	// guessedSNRDB is assumed for an advertised drone without a position or a measurement.
 	guessedSNRDB = 16
-	// Below weakSNRDB, the interference of other cells makes frames fail at any rate, so each decibel counts twice.
-	// Below marginalSNRDB it counts three times.
-	weakSNRDB, marginalSNRDB = 14, 11
+	// Below weakSNRDB, the interference of other cells makes frames fail at any rate, so each decibel costs weakSlope more.
+	// Below marginalSNRDB it costs that again.
+	weakSNRDB, marginalSNRDB, weakSlope = 14, 11, 0.5
+	// A busy channel costs busySlopeDB for each tenfold fall of its idle share, because uploads both wait and collide on it.
+	// Up to ordinaryBusyPercent, the share shows only the chance of the latest uploads.
+	busySlopeDB, ordinaryBusyPercent = 30, 25
 	// maxFadeGainDB bounds the trust in a signal that is stronger than predicted. Such a fade lasts only seconds.
 	maxFadeGainDB = 1.5
 	// Long copies take most of the airtime between drones, so a drone loses isolationSlopeDB for each tenfold of the distance to
@@ -52,6 +55,8 @@ const (
 	isolationSlopeDB, minIsolationM, maxIsolationM = 15, 500, 1500
 	// From minRemoteM to maxRemoteM, it loses up to remotePenaltyDB more, because such a link starves on a busy channel.
 	remotePenaltyDB, minRemoteM, maxRemoteM = 8, 750, 1100
+	// isolationWeight discounts both, because a more distant drone costs the access channel airtime.
+	isolationWeight = 0.5
 	// islandPenaltyDB applies to a drone that refuses new work, or that reaches no other, or less than half as many as another candidate. The present drone
 	// gets islandDelay to find its routes.
 	islandPenaltyDB, islandDelay = 60, 2 * time.Second
@@ -217,17 +222,23 @@ func (t *candidateTable) getScore(c, reference *candidate, isJoined bool, now ti
 	share := clientCount / halfRateClientCount
 	s := score{
 		signalDB: min(t.estimateSNR(c, now), maxUsefulSNRDB),
-		loadDB:   10*math.Log10((1+share*share)/(1-0.009*float64(c.BusyPercent))) + crowdCostDB*max(clientCount-crowdClientCount, 0),
+		loadDB:   10*math.Log10(1+share*share) + crowdCostDB*max(clientCount-crowdClientCount, 0) + getBusyCostDB(c.BusyPercent),
 	}
 	if !c.isAdvertised() {
 		s.loadDB = unknownLoadDB
 	}
-	s.signalDB -= max(weakSNRDB-s.signalDB, 0) + max(marginalSNRDB-s.signalDB, 0)
-	s.signalDB -= t.getIsolationDB(c, now) + getSNRAt1M(c.channel) - referenceSNRAt1MDB
+	s.signalDB -= weakSlope * (max(weakSNRDB-s.signalDB, 0) + max(marginalSNRDB-s.signalDB, 0))
+	s.signalDB -= isolationWeight*t.getIsolationDB(c, now) + getSNRAt1M(c.channel) - referenceSNRAt1MDB
 	if c.IsRefusing || t.isOnIsland(c) && (now-t.connectedTime >= islandDelay || reference == nil || c.reachableCount != reference.reachableCount) {
 		s.signalDB -= islandPenaltyDB
 	}
 	return s
+}
+
+func getBusyCostDB(busyPercent uint8) float64 {
+	const minIdleShare = 0.1
+	getIdleShare := func(percent uint8) float64 { return 1 - (1-minIdleShare)*float64(percent)/100 }
+	return busySlopeDB * math.Log10(getIdleShare(ordinaryBusyPercent)/getIdleShare(max(busyPercent, ordinaryBusyPercent)))
 }
 
 // getIsolationDB returns the cost of the second copies of c, which go to its nearest drone. It is zero if that distance is unknown.

@@ -54,7 +54,7 @@ func TestHoldFollowsTheContention(t *testing.T) {
 		{0.9, d(1), mesh.ClassMessage, 400 * millisecond},
 		{0.9, d(1), mesh.ClassDeferred, 400 * millisecond},
 		{0.9, d(1), mesh.ClassBackground, time.Second},
-		{0.9, h(0), mesh.ClassMessage, 60 * millisecond},
+		{0.9, h(0), mesh.ClassMessage, 300 * millisecond},
 		{0.9, h(0), mesh.ClassDeferred, 500 * millisecond},
 	} {
 		f, _ := newContendedFixture(t, c.busyShare)
@@ -62,6 +62,13 @@ func TestHoldFollowsTheContention(t *testing.T) {
 		assert.True(t, latency >= c.hold && latency < c.hold+transitTime, "%+v: latency %v", c, latency)
 		assert.Equal(t, c.class, f.getNode(d(0)).received[0].class)
 	}
+}
+
+func TestHandheldHoldsByTheBusyShareOfItsDrone(t *testing.T) {
+	f, _ := newContendedFixture(t, 0)
+	f.getNode(h(0)).SetCellBusyShare(0.9)
+	assert.InDelta(t, 310*millisecond, f.measureDatagram(h(0), d(0), mesh.ClassMessage), float64(10*millisecond))
+	assert.Less(t, f.measureDatagram(h(0), d(0), mesh.ClassUrgent), 20*millisecond)
 }
 
 func TestMessagesAndAcknowledgementsShareFramesOnAContendedChannel(t *testing.T) {

@@ -38,7 +38,7 @@ var holdPolicies = [interfaceCount]holdPolicy{
 		urgentAckDelay: wait{0.1, 0.4, 80 * time.Millisecond}, bulkAckDelay: wait{0.15, 0.4, 100 * time.Millisecond},
 	},
 	InterfaceAccess: {
-		hold: wait{0.05, 0.35, 60 * time.Millisecond}, bulkHold: wait{0.05, 0.35, 20 * time.Millisecond},
+		hold: wait{0.15, 0.6, 300 * time.Millisecond}, bulkHold: wait{0.05, 0.35, 20 * time.Millisecond},
 		deferral: wait{0.002, 0.02, 500 * time.Millisecond}, ackDelay: wait{0.002, 0.02, time.Second},
 		urgentAckDelay: wait{0.05, 0.35, 100 * time.Millisecond}, bulkAckDelay: wait{0.05, 0.35, 100 * time.Millisecond},
 	},
@@ -64,6 +64,7 @@ type contentionMeter struct {
 	surveyTime time.Duration // of the next reading
 	// busyShare is the part of the time in which the radio senses a carrier, and otherShare the part that is not its own.
 	busyShare, otherShare float64
+	cellShare             float64 // see Layer.SetCellBusyShare
 }
 
 // readSurvey updates the shares from the channel toward address, if a reading is due.
@@ -85,7 +86,7 @@ func (m *contentionMeter) readSurvey(l *localNode, address radio.Address) {
 
 // getWait returns the value of w at the present load.
 func (m *contentionMeter) getWait(w wait) time.Duration {
-	return time.Duration(float64(w.maximum) * min(max((m.busyShare-w.idleShare)/(w.saturatedShare-w.idleShare), 0), 1))
+	return time.Duration(float64(w.maximum) * min(max((max(m.busyShare, m.cellShare)-w.idleShare)/(w.saturatedShare-w.idleShare), 0), 1))
 }
 
 // getFreeShare returns the part of the time that other nodes leave to this radio.

@@ -20,6 +20,11 @@ type Selector interface {
 // SetSelector makes a handheld ignore the drones that selector does not select.
 func (l *Layer) SetSelector(selector Selector) { l.selector = selector }
 
+// SetCellBusyShare tells a handheld the busy share of the channel at its drone. It does not sense the other handhelds itself.
+func (l *Layer) SetCellBusyShare(share float64) {
+	l.interfaces[InterfaceAccess].contention.cellShare = share
+}
+
 // SolicitLink starts a handshake with drone. If its address is 0, a broadcast asks for it. If drone is 0 too, the
 // broadcast only reaches the caller observers of all drones in range.
 func (l *Layer) SolicitLink(drone mesh.NodeID, address radio.Address) {

@@ -113,6 +113,7 @@ func (a *accessControl) readBeacon(reader *wire.Reader, n *neighbor, now time.Du
 		a.server.HandleAdvertisement(&a.advertisement)
 	case a.roamer != nil:
 		a.roamer.HandleAdvertisement(&a.advertisement, n.reachableCount)
+		a.neighbors.layer.SetCellBusyShare(float64(a.advertisement.BusyPercent) / 100)
 	}
 	return motion
 }
