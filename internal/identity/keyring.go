@@ -1,7 +1,6 @@
 package identity
 
 import (
-	"crypto/aes"
 	"crypto/cipher"
 	"crypto/ecdh"
 	"crypto/ed25519"
@@ -105,7 +104,7 @@ func (k *Keyring) verifySelf() error {
 // GetSelf returns the device's own certificate.
 func (k *Keyring) GetSelf() Certificate { return k.applyTeamChange(k.self) }
 
-// GetSealer returns the AES-256-GCM cipher for data from this device to peer. The key lasts for the
+// GetSealer returns the cipher for data from this device to peer. The key lasts for the
 // whole mission, so the caller's nonces must not repeat across restarts.
 func (k *Keyring) GetSealer(peer mesh.NodeID, purpose Purpose) (cipher.AEAD, error) {
 	if k.IsRevoked(peer) {
@@ -141,7 +140,11 @@ func (k *Keyring) getCipher(peer mesh.NodeID, scope keyScope) (cipher.AEAD, erro
 	if err != nil {
 		return nil, err
 	}
-	aead := NewCipher(key)
+	newCipher := NewPortableCipher
+	if scope.purpose == PurposeMessage { // stored messages must still open
+		newCipher = NewCipher
+	}
+	aead := newCipher(key)
 	k.ciphers.Set(scope, aead)
 	k.ciphers.Trim(maxCachedCiphers, nil)
 	return aead, nil
@@ -188,17 +191,4 @@ func ComputeSharedSecret(key *ecdh.PrivateKey, publicKey []byte) ([]byte, error)
 		return nil, err
 	}
 	return key.ECDH(remote)
-}
-
-// NewCipher returns AES-256-GCM under key.
-func NewCipher(key [keyBytes]byte) cipher.AEAD {
-	block, err := aes.NewCipher(key[:])
-	if err != nil {
-		panic(err) // keyBytes is a valid AES key length
-	}
-	aead, err := cipher.NewGCM(block)
-	if err != nil {
-		panic(err) // AES has the block size that GCM requires
-	}
-	return aead
 }

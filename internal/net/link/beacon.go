@@ -70,7 +70,7 @@ func (l *localNode) rotateBeaconKeys() error {
 			return err
 		}
 		r.beacon.key, r.beacon.keyID = [32]byte(random[:]), binary.LittleEndian.Uint32(random[32:])
-		r.beacon.sealer = identity.NewCipher(r.beacon.key)
+		r.beacon.sealer = identity.NewPortableCipher(r.beacon.key)
 	}
 	return nil
 }

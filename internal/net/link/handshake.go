@@ -15,7 +15,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/net/radio"
 )
 
-// The handshake is Noise_NNpsk0_25519_AESGCM_SHA256. The pre-shared key is derived from the
+// The handshake is Noise_NNpsk0_25519_ChaChaPoly_SHA256. The pre-shared key is derived from the
 // certified static keys of the pair, so it authenticates both ends. Only the higher ID of a pair
 // initiates (a handheld, if there is one); the other end sends an unauthenticated solicitation.
 //
@@ -45,15 +45,16 @@ type handshaker struct {
 	sessions                           map[uint32]*session // by local index, confirmed or not
 	handshakeLimit                     shaper              // charged one unit per public-key operation
 	solicitationLimit, revocationLimit shaper
+	hasFastAES                         bool
 }
 
 func newHandshaker(l *localNode) handshaker {
-	return handshaker{l, map[uint32]*session{}, newShaper(l.now), newShaper(l.now), newShaper(l.now)}
+	return handshaker{l, map[uint32]*session{}, newShaper(l.now), newShaper(l.now), newShaper(l.now), identity.HasFastAES}
 }
 
 // addSession reserves a random local index for a session with n.
 func (h *handshaker) addSession(n *Neighbor) *session {
-	s := &session{neighbor: n, startTime: h.now}
+	s := &session{neighbor: n, startTime: h.now, usesAES: h.hasFastAES}
 	for s.localIndex == 0 || h.sessions[s.localIndex] != nil {
 		s.localIndex = h.environment.Random.Uint32() & maxSessionIndex
 	}
@@ -146,7 +147,7 @@ func (h *handshaker) newHandshakeState(peer mesh.NodeID) (*noise.HandshakeState,
 		return nil, err
 	}
 	return noise.NewHandshakeState(noise.Config{
-		CipherSuite:  noise.NewCipherSuite(&ephemeralKey{}, noise.CipherAESGCM, noise.HashSHA256),
+		CipherSuite:  noise.NewCipherSuite(&ephemeralKey{}, noise.CipherChaChaPoly, noise.HashSHA256),
 		Random:       h.environment.Entropy,
 		Pattern:      noise.HandshakeNN,
 		Initiator:    h.isInitiator(peer),
@@ -159,7 +160,7 @@ func (h *handshaker) newHandshakeState(peer mesh.NodeID) (*noise.HandshakeState,
 func (h *handshaker) encodeHandshakePayload(s *session) []byte {
 	beacon := &s.neighbor.radio.beacon
 	return wire.Buffer(nil).Fixed64(uint64(h.environment.Self.Incarnation)).Uint(uint64(s.localIndex)).
-		Uint(uint64(beacon.keyID)).Uint(uint64(beacon.counter)).Bytes(beacon.key[:])
+		Uint(uint64(beacon.keyID)).Uint(uint64(beacon.counter)).Bytes(beacon.key[:]).Bool(s.usesAES)
 }
 
 func (s *session) decodeHandshakePayload(payload []byte) bool {
@@ -167,15 +168,20 @@ func (s *session) decodeHandshakePayload(payload []byte) bool {
 	s.incarnation, s.remoteIndex = mesh.Incarnation(reader.Fixed64()), uint32(reader.Uint())
 	s.beacon = beaconReader{keyID: uint32(reader.Uint()), counter: uint32(reader.Uint())}
 	key := reader.Bytes()
+	s.usesAES = reader.Bool() && s.usesAES
 	if reader.Err() != nil || len(key) != 32 || s.incarnation == 0 {
 		return false
 	}
-	s.beacon.opener = identity.NewCipher([32]byte(key))
+	s.beacon.opener = identity.NewPortableCipher([32]byte(key))
 	return true
 }
 
 func (s *session) setKeys(sending, receiving *noise.CipherState) {
-	s.sealer, s.opener = identity.NewCipher(sending.UnsafeKey()), identity.NewCipher(receiving.UnsafeKey())
+	newCipher := identity.NewPortableCipher
+	if s.usesAES {
+		newCipher = identity.NewCipher
+	}
+	s.sealer, s.opener = newCipher(sending.UnsafeKey()), newCipher(receiving.UnsafeKey())
 }
 
 // requestHandshake reacts to an unauthenticated hint that the node id at address has no usable session with this node.

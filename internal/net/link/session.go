@@ -18,6 +18,7 @@ type session struct {
 	neighbor                *Neighbor
 	localIndex, remoteIndex uint32
 	sealer, opener          cipher.AEAD
+	usesAES                 bool   // both ends have its instructions; until the peer's handshake message, this end has
 	packetNumber            uint32 // of the latest packet sent
 	replay                  replayWindow
 	sender                  sender
