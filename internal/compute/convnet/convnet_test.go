@@ -132,6 +132,30 @@ func TestEveryKernelMatchesTheDefinitionOnAnyColumns(t *testing.T) {
 	}
 }
 
+// A kernel that takes two groups at a time has a separate path for a row's odd last one.
+func TestEveryKernelMatchesTheDefinitionForAnyNumberOfGroups(t *testing.T) {
+	for _, supported := range supportedKernels {
+		selectKernel(t, supported.kernel)
+		random := rand.New(rand.NewPCG(5, 6))
+		for channelCount := 1; channelCount <= 5; channelCount++ {
+			layer := createLayer(t, random, Shape{4, 2, 1, channelCount, 32})
+			for width := 1; width <= 20; width++ {
+				input := createTensor(width, 6, channelCount, func(int, int, int) byte { return byte(min(random.IntN(250), MaxActivation)) })
+				graph := NewGraph(input.width, input.height)
+				graph.GetInput().Channels = channelCount
+				output := graph.Convolve(graph.GetInput(), layer.Layer)
+				output.Require(0, output.Width)
+				var computed []byte
+				stream := NewStream(graph, func(_ *Map, _ int, row []byte) { computed = append(computed, row...) })
+				for y := range input.height {
+					stream.AddRow(input.values[y*width*channelCount:][:width*channelCount])
+				}
+				require.Equal(t, layer.convolveDirectly(input).values, computed, "%s, %d channels, width %d", supported.name, channelCount, width)
+			}
+		}
+	}
+}
+
 func TestCountMultiplyAddsEqualsTheWorkOfTheStream(t *testing.T) {
 	multiplyAddCount := int64(0)
 	selectKernel(t, kernel{func(run *kernelRun) {
