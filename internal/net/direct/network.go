@@ -183,7 +183,8 @@ func (n *Network) forwardDatagram(destination mesh.NodeID, hopCount int, class m
 		return false
 	}
 	n.header = append(n.header[:0].Byte(kindData).Size(hopCount+1).Node(destination), header...)
-	isQueued := n.layer.Send(next, class, n.header, payload)
+	// The small budget of ClassControl is left to the updates. Behind the datagrams of a loop, they could never end it.
+	isQueued := n.layer.Send(next, max(class, mesh.ClassUrgent), n.header, payload)
 	if !isQueued {
 		n.countEvent("direct_dropped_queue_full")
 	}

@@ -20,6 +20,8 @@ const (
 	retryInterval = 500 * time.Millisecond
 	// candidateLifetime covers a lost call.
 	candidateLifetime = 5 * callInterval
+	// offerLifetime is how long a call's path to a drone counts. When the drones fail, all earlier offers are void.
+	offerLifetime = 200 * time.Millisecond
 	// unneededLinkLifetime keeps the links of a handheld at the edge of coverage.
 	unneededLinkLifetime = 5 * time.Second
 	// strongSignalDBm is about 6 dB above the level at which a link fails.
@@ -95,7 +97,7 @@ const (
 func (n *Network) getNeed(c *candidate) int {
 	switch hopCount := n.routes[c.id].hopCount; {
 	case hopCount == 1 || c.isFull || n.now < c.retryTime || len(n.peers) >= maxLinkCount:
-	case isShorter(extendPath(c.hopCount), n.uplink.HopCount) && (n.uplink.HopCount == 0 || !c.isWeak):
+	case isShorter(extendPath(c.hopCount), n.uplink.HopCount) && (n.uplink.HopCount == 0 || !c.isWeak) && n.now-c.heardTime < n.scaleToCrowd(offerLifetime):
 		return needUplink
 	case n.uplink.HopCount > 0 || c.hopCount > 0: // the drones connect them
 	case hopCount == 0:

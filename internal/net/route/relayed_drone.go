@@ -75,7 +75,7 @@ func (s *relayServer) handleJoin(origin mesh.Peer, reader *wire.Reader) {
 		known.linkDownTime = min(known.linkDownTime, now-parkingTime) // no handover is awaited
 	}
 	answer := wire.Buffer{kindJoinAnswer}.Duration(sentTime).Node(r.drone.routes.getPartition()).Bytes(r.drone.status)
-	r.Send(origin.ID, mesh.ProtocolRelay, mesh.ClassControl, appendMotion(answer, r.locator.getMotion(now)))
+	r.Send(origin.ID, mesh.ProtocolRelay, joinClass, appendMotion(answer, r.locator.getMotion(now)))
 }
 
 // findHandheld returns the relayed link to id and the link to its gateway, or nil. A newer record of id ends it. It takes

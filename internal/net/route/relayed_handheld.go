@@ -24,6 +24,8 @@ const (
 const (
 	// A handheld joins every joinInterval, and every joinRetryInterval without an answer. The relayed link ends after relayedLinkLifetime.
 	joinInterval, joinRetryInterval, relayedLinkLifetime = time.Second, 200 * time.Millisecond, 3 * time.Second
+	// joinClass waits behind no backlog, and unlike ClassControl has room for the joins of a crowd on one gateway's link.
+	joinClass = mesh.ClassRepair
 	// maxDroneSilence is the silence after which a handheld probes its drones when another has lost them.
 	maxDroneSilence = 300 * time.Millisecond
 	// relayedSurvival is the assumed probability that the further links of a relayed link outlast a prediction.
@@ -146,7 +148,7 @@ func (c *relayClient) runTimers(now time.Duration) {
 	if uplink != c.joined || now >= c.joinTime {
 		c.joined, c.joinTime = uplink, now+max(joinRetryInterval, 2*c.drone.RoundTrip)
 		join := appendEpoch(wire.Buffer{kindJoin}.Node(uplink.Gateway).Size(uplink.HopCount), c.role.epochs.value).Duration(now)
-		c.router.Send(uplink.Drone, mesh.ProtocolRelay, mesh.ClassControl, appendMotion(join, c.router.locator.getMotion(now)))
+		c.router.Send(uplink.Drone, mesh.ProtocolRelay, joinClass, appendMotion(join, c.router.locator.getMotion(now)))
 	}
 	c.router.environment.WakeBy(c.joinTime)
 }
