@@ -37,6 +37,13 @@ type Status struct {
 	OpenMessageCount int       `json:"open_message_count"` // sent and not yet delivered
 	InboxCursor      uint64    `json:"inbox_cursor"`       // of the newest delivery
 	InboxReadCursor  uint64    `json:"inbox_read_cursor"`  // the caller has acknowledged every delivery up to it
+	// Gateway is set if the handheld reaches its drone only through RelayCount other handhelds. It is the one that hears the drone.
+	Gateway    *Contact `json:"gateway,omitempty"`
+	RelayCount int      `json:"relay_count,omitempty"`
+	// NearbyCount is the number of handhelds that it reaches without a drone. It looks for them only while it or they lack one.
+	NearbyCount int `json:"nearby_count,omitempty"`
+	// CarriedCount is the number of other handhelds' urgent messages that it carries to a drone.
+	CarriedCount int `json:"carried_count,omitempty"`
 	// IsRecovering is set while the handheld asks the drones for outcomes that its disk may lack.
 	IsRecovering bool `json:"recovering"`
 	// IsRevoked is set once the mission has revoked the handheld, which then reaches nobody.

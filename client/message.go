@@ -82,6 +82,8 @@ type Message struct {
 	UndeliveredCount int `json:"undelivered_count"`
 	// Undelivered lists the recipients whose receipt has not arrived. A listing of messages cuts it to 20.
 	Undelivered []Contact `json:"undelivered"`
+	// Carriers lists the handhelds that have saved a queued urgent message, and will give it to the first drone that they meet.
+	Carriers []Contact `json:"carriers,omitempty"`
 	// Revoked lists the recipients that were revoked before they got the message. See ResendMessage.
 	Revoked []Contact `json:"revoked,omitempty"`
 	// Phones lists the phones that the message names, and those that have confirmed it as an answer or an assignment.

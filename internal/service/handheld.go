@@ -44,6 +44,11 @@ type Status struct {
 	HandheldPosition *client.Position // is Position, unless that is the last report of the user's own browser
 	Drones           []mesh.NodeID    // the drones that it has a link to
 	ScanCoreCount    int              // for local scans
+	// Gateway is set if the link passes RelayCount other handhelds. It is the one that hears the drone.
+	Gateway          *roster.Contact
+	RelayCount       int
+	NearbyCount      int // of the handhelds that it reaches without a drone
+	CarriedCount     int // of other handhelds' urgent messages
 	OpenJobCount     int
 	OpenMessageCount int // sent and not yet delivered
 	InboxCursor      uint64
@@ -151,6 +156,10 @@ func (u User) getStatus() Status {
 	for _, link := range h.member.Links.GetDroneLinks() {
 		status.Drones = append(status.Drones, link.Peer.ID)
 	}
+	if uplink := h.member.Links.GetUplink(); uplink.HopCount > 1 && len(status.Drones) > 0 {
+		status.Gateway, status.RelayCount = new(h.GetRoster().GetContact(uplink.Gateway)), uplink.HopCount-1
+	}
+	status.NearbyCount, status.CarriedCount = len(h.member.Links.ListDirectPeers()), h.member.Messages.GetCarriedCount()
 	return status
 }
 

@@ -26,6 +26,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/mission/event"
 	"github.com/vuhara/swarmnet/internal/mission/replica"
 	"github.com/vuhara/swarmnet/internal/mission/roster"
+	"github.com/vuhara/swarmnet/internal/net/direct"
 	"github.com/vuhara/swarmnet/internal/node/assembly"
 	"github.com/vuhara/swarmnet/internal/protocol/attachment"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
@@ -83,11 +84,14 @@ type Messages interface {
 	GetReadCursor(reader string) uint64
 	GetInboxRange() (evicted, last uint64)
 	GetFeedbackTimeout() time.Duration
+	GetCarriedCount() int
 }
 
 // Links is the part of route.Router that the service uses.
 type Links interface {
 	GetDroneLinks() []mesh.Link
+	GetUplink() direct.Uplink
+	ListDirectPeers() []mesh.NodeID
 }
 
 // Member is one handheld of the process.

@@ -48,6 +48,7 @@ const (
 	// read it, any drone can forge its origin, and the origin's Incarnation may be 0. It suits only what every drone may send anyway.
 	ProtocolDelivery
 	ProtocolRelay
+	ProtocolCourier
 	ProtocolCount
 )
 

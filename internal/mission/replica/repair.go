@@ -49,6 +49,8 @@ type repairer struct {
 	startedAt                    time.Time
 	isTickScheduled              bool
 	airtime                      airtimeBudget
+	nextNearbyAt                 time.Duration
+	compared                     []mesh.NodeID // of the handhelds that are reached without a drone
 }
 
 func (r *Replica) startRepair() {
@@ -62,7 +64,7 @@ func (r *Replica) startRepair() {
 			return current == nil || len(current.missing)+len(current.surplus) > maxBatchCount
 		},
 	})
-	p.startedAt = r.getWallTime()
+	p.startedAt, p.nextNearbyAt = r.getWallTime(), r.getNow()
 	r.config.Network.Handle(mesh.ProtocolMissionLog, r.handlePacket)
 	var tick func()
 	tick = func() {
@@ -129,6 +131,7 @@ func (r *Replica) scheduleRounds() {
 	hadLink, previous := p.hasLink, p.membership
 	// A handover loses no message, so it needs no comparison.
 	if p.hasLink = len(r.config.Network.GetDroneLinks()) > 0 || hadLink && r.config.Network.IsHandingOver(); !p.hasLink {
+		r.scheduleNearby()
 		return
 	}
 	posts, interval := contacts.ListCommandPosts(), r.getRoundInterval()
@@ -224,7 +227,7 @@ func (r *Replica) scheduleFollowUp(step *input, t *transaction) {
 func (r *Replica) advanceSessions() {
 	p, now := &r.repair, r.getNow()
 	for peer, dueAt := range p.dueAt.All() {
-		if !p.hasLink || !r.sets.isLoaded() || p.sessions.Len() >= maxSessionCount && !r.isPost(peer) {
+		if !p.hasLink && !r.isNearby(peer) || !r.sets.isLoaded() || p.sessions.Len() >= maxSessionCount && !r.isPost(peer) {
 			continue
 		}
 		if now >= dueAt && !p.sessions.Has(peer) {

@@ -36,6 +36,8 @@ type Network interface {
 	GetDroneLinks() []mesh.Link
 	IsHandingOver() bool
 	GetChannel(neighbor mesh.NodeID) mesh.Channel
+	// ListDirectPeers returns the handhelds that are reached without a drone, in ascending order.
+	ListDirectPeers() []mesh.NodeID
 }
 
 // Config holds the dependencies of a Replica.

@@ -221,6 +221,9 @@ func (r *Replica) getAllowedBytes(peer mesh.NodeID, isBulk bool) float64 {
 	}
 	budget, now := &r.repair.airtime, r.getNow()
 	var bytesPerSecond float64
+	if r.isNearby(peer) {
+		bytesPerSecond = nearbyBytesPerSecond
+	}
 	for _, link := range r.config.Network.GetDroneLinks() {
 		bytesPerSecond = max(bytesPerSecond, link.RadioBytesPerSecond, link.BytesPerSecond)
 	}

@@ -71,6 +71,8 @@ func (n *Network) sendDueCall() {
 		interval := n.scaleToCrowd(min(minCallInterval<<min(n.callCount, 8), limit))
 		n.callTime, n.callCount = n.now+interval-n.drawDelay(interval/4), n.callCount+1
 		n.sendCall()
+	} else if n.now >= n.answerTime && n.uplink.HopCount == 1 && !n.host.ProbeDrones() {
+		n.answerTime = mesh.Never // every caller would link to a handheld that is the last to notice
 	} else if n.now >= n.answerTime {
 		n.sendCall()
 	}

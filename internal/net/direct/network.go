@@ -38,8 +38,8 @@ const (
 type Host interface {
 	// GetDrone returns the linked drone through which this handheld would relay, or 0 if it has no link to one.
 	GetDrone() mesh.NodeID
-	// ProbeDrones tests the links to drones that have been silent.
-	ProbeDrones()
+	// ProbeDrones tests the links to drones that have been silent, and reports whether any other is left.
+	ProbeDrones() (isAnyHeard bool)
 	// IsHandingOver reports whether the handheld expects another link to a drone soon.
 	IsHandingOver() bool
 	// HandleDatagram receives a datagram for this handheld, or for AnyDrone while it has a drone. It may modify data.

@@ -18,6 +18,8 @@ const (
 	reviewInterval = 60 * time.Millisecond
 	// retryInterval is the time between two handshakes with one candidate, in which the others are tried.
 	retryInterval = 500 * time.Millisecond
+	// callerPrecedence is the least time that a new caller has to join the linked handhelds that hear it.
+	callerPrecedence = 150 * time.Millisecond
 	// candidateLifetime covers a lost call.
 	candidateLifetime = 5 * callInterval
 	// offerLifetime is how long a call's path to a drone counts. When the drones fail, all earlier offers are void.
@@ -41,6 +43,9 @@ func (n *Network) recordCandidate(id mesh.NodeID, packet *radio.Packet, hopCount
 	c := n.candidates.Get(id)
 	if c == nil {
 		c = &candidate{id: id, retryTime: n.now}
+		if hopCount == 0 && n.uplink.HopCount == 0 && len(n.peers) > 0 { // the caller chooses first, or all that hear it would open a link
+			c.retryTime += n.scaleToCrowd(callerPrecedence + n.drawDelay(callerPrecedence))
+		}
 	}
 	c.address, c.hopCount, c.isFull, c.isWeak, c.heardTime = packet.Source, hopCount, isFull, packet.HasSignal && packet.SignalDBm < strongSignalDBm, n.now
 	n.candidates.Delete(id)

@@ -17,6 +17,7 @@ type relayedHandheld struct {
 	gateway  mesh.NodeID
 	hopCount int
 	epoch    uint16
+	sentTime time.Duration // of that join, by the handheld's clock
 }
 
 // relayServer holds the handhelds that have joined a drone through others.
@@ -66,10 +67,13 @@ func (s *relayServer) handleJoin(origin mesh.Peer, reader *wire.Reader) {
 	}
 	end := mesh.Link{Peer: origin, Position: motion.Position, UpTime: now, AnsweredTime: now}
 	if previous, _ := s.findHandheld(origin.ID); previous != nil && previous.end.Peer == origin {
+		if sentTime <= previous.sentTime {
+			return // a later join has overtaken it
+		}
 		end.UpTime = previous.end.UpTime
 	}
 	s.handhelds.Delete(origin.ID)
-	s.handhelds.Set(origin.ID, &relayedHandheld{end, gateway, hopCount, epoch})
+	s.handhelds.Set(origin.ID, &relayedHandheld{end, gateway, hopCount, epoch, sentTime})
 	r.drone.locateHandheld(&neighbor{id: origin.ID, motion: motion, epoch: epoch}, preferences{uint16(r.environment.Self.ID)}, now)
 	if known := r.directory.getRecord(origin.ID); known != nil {
 		known.linkDownTime = min(known.linkDownTime, now-parkingTime) // no handover is awaited

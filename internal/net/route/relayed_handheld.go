@@ -30,6 +30,8 @@ const (
 	maxDroneSilence = 300 * time.Millisecond
 	// relayedSurvival is the assumed probability that the further links of a relayed link outlast a prediction.
 	relayedSurvival = 0.9
+	// typicalRoundTrip is the assumed round trip of each further link.
+	typicalRoundTrip = 10 * time.Millisecond
 )
 
 // relayClient joins a handheld's router to its links to other handhelds.
@@ -74,10 +76,12 @@ func (c *relayClient) GetDrone() mesh.NodeID {
 }
 
 // ProbeDrones implements direct.Host.
-func (c *relayClient) ProbeDrones() {
+func (c *relayClient) ProbeDrones() (isAnyHeard bool) {
 	for _, n := range c.router.drones {
 		n.link.Monitor(maxDroneSilence)
+		isAnyHeard = isAnyHeard || c.router.environment.Clock.Now()-n.link.GetHeardTime() < maxDroneSilence
 	}
+	return isAnyHeard
 }
 
 // IsHandingOver implements direct.Host.
@@ -201,12 +205,14 @@ func (c *relayClient) isLinkedTo(id mesh.NodeID) bool {
 	return c != nil && id != 0 && c.drone.Peer.ID == id && len(c.router.drones) == 0 && c.network.FindNextLink(direct.AnyDrone) != nil
 }
 
-// describePath estimates a relayed link of hopCount links like first. Each relay sends and receives on one radio, so their airtimes add up.
+// describePath estimates a relayed link of hopCount links from the first. Each relay sends and receives on one radio, so their airtimes add up.
 func describePath(first mesh.Link, hopCount int, end *mesh.Link) mesh.Link {
 	path := first
 	path.Peer, path.Position, path.Status, path.UpTime, path.AnsweredTime = end.Peer, end.Position, end.Status, end.UpTime, end.AnsweredTime
 	path.BytesPerSecond, path.GrantedBytesPerSecond = first.BytesPerSecond/float64(hopCount), first.GrantedBytesPerSecond/float64(hopCount)
-	path.RoundTrip, path.Timeout = max(first.RoundTrip*time.Duration(hopCount), end.RoundTrip), max(first.Timeout*time.Duration(hopCount), 2*end.RoundTrip)
+	// A delay of the first link says nothing about the others.
+	further := time.Duration(hopCount-1) * typicalRoundTrip
+	path.RoundTrip, path.Timeout = max(first.RoundTrip+further, end.RoundTrip), max(first.Timeout+4*further, 2*end.RoundTrip)
 	return path
 }
 

@@ -1,6 +1,8 @@
 package route
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
@@ -82,6 +84,25 @@ func (r *Router) GetLink(id mesh.NodeID) (mesh.Link, bool) {
 		return next.Describe(r.environment.Clock.Now()), true
 	}
 	return r.neighborTable.GetLink(id)
+}
+
+// GetHandheldLinks returns a drone's working and relayed links to handhelds, in ascending ID order.
+func (r *Router) GetHandheldLinks() []mesh.Link {
+	links := r.neighborTable.GetHandheldLinks()
+	for _, peer := range r.relayServer.appendAnchored(nil) {
+		relayed, _ := r.GetLink(peer.ID)
+		index, isFound := slices.BinarySearchFunc(links, peer.ID, func(link mesh.Link, id mesh.NodeID) int { return cmp.Compare(link.Peer.ID, id) })
+		if !isFound {
+			links = slices.Insert(links, index, relayed)
+		}
+		links[index] = relayed
+	}
+	return links
+}
+
+// IsUnheardBy is neighborTable.IsUnheardBy, except for a handheld with a relayed link.
+func (r *Router) IsUnheardBy(handheld mesh.NodeID) bool {
+	return r.findRelayedPeer(handheld).ID == 0 && r.neighborTable.IsUnheardBy(handheld)
 }
 
 // findRelayedPeer returns the other end of the relayed link to id, or the zero Peer.

@@ -12,6 +12,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/identity"
 	"github.com/vuhara/swarmnet/internal/protocol/allhands"
+	"github.com/vuhara/swarmnet/internal/protocol/courier"
 	"github.com/vuhara/swarmnet/internal/protocol/custody"
 	"github.com/vuhara/swarmnet/internal/store"
 )
@@ -70,6 +71,7 @@ func NewCustodian(config CustodianConfig) *Custodian {
 	config.Custody.Register(mesh.ProtocolMessage, c)
 	config.Network.Handle(mesh.ProtocolMessage, c.handleDatagram)
 	config.Network.Handle(mesh.ProtocolDelivery, p.acceptOnly(kindReceipt, c.handleDatagram))
+	courier.RegisterReceiver(config.Environment, config.Network, config.Keyring, c)
 	config.Network.ObserveReachable(c.dispatcher.handleReachable)
 	return c
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/identity"
 	"github.com/vuhara/swarmnet/internal/protocol/allhands"
+	"github.com/vuhara/swarmnet/internal/protocol/courier"
 	"github.com/vuhara/swarmnet/internal/store"
 )
 
@@ -56,6 +57,7 @@ func NewEndpoint(config EndpointConfig) (*Endpoint, error) {
 	sent.lineage = origin.lineage
 	e := &Endpoint{port: p, outbox: sent, inbox: received, sender: newSender(p, sent, received), receiver: newReceiver(p, received), reclaimedAt: p.Clock.Now()}
 	p.log = allhands.NewEndpoint(allhands.EndpointConfig{Environment: config.Environment, Network: config.Network, Inbox: e.receiver, Outbox: e.sender})
+	p.courier = courier.NewEndpoint(courier.Config{Environment: config.Environment, Network: config.Network, Keyring: config.Keyring, Store: config.Store, Messages: (*courierMessages)(e)})
 	e.sender.startRecovered()
 	config.Network.Handle(mesh.ProtocolAllHands, func(origin mesh.Peer, payload []byte) {
 		if !e.isRevoked() {
@@ -92,6 +94,7 @@ func (e *Endpoint) Tick() {
 	e.sender.deliverDirectly()
 	e.port.timers.Tick()
 	e.port.log.Tick()
+	e.port.courier.Tick()
 }
 
 func (e *Endpoint) isRevoked() bool { return e.port.keyring.IsRevoked(e.port.Self.ID) }
@@ -131,7 +134,11 @@ func (e *Endpoint) ReadStatus(id string) (Status, error) {
 	if err != nil || m.id != parsed {
 		return Status{}, cmp.Or(err, store.ErrNotFound)
 	}
-	return e.outbox.getStatus(m), nil
+	status := e.outbox.getStatus(m)
+	if status.State == Queued {
+		status.Carriers = e.port.courier.ListCarriers(courier.ID(m.id))
+	}
+	return status, nil
 }
 
 // GetByKey returns the status of the message with an idempotency key, if it is readable. Only Send tells

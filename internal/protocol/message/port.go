@@ -7,6 +7,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/identity"
 	"github.com/vuhara/swarmnet/internal/protocol/allhands"
+	"github.com/vuhara/swarmnet/internal/protocol/courier"
 )
 
 const (
@@ -39,6 +40,7 @@ type port struct {
 	feedback        feedbackDelay
 	revocationCount int
 	log             *allhands.Endpoint // nil on a drone
+	courier         *courier.Endpoint  // nil on a drone
 }
 
 // pathEstimate describes a path of several hops from this node, by its own links to drones.

@@ -143,6 +143,7 @@ type Status struct {
 	Undelivered    []mesh.NodeID  // the recipients whose receipt has not arrived, ascending
 	Abandoned      []mesh.NodeID  // those of Undelivered for which no copy is left
 	Detail         string         // the cause of Rejected, or of the latest refusal by a drone
+	Carriers       []mesh.NodeID  // the other handhelds that have synced a Queued message, to give it to a drone
 	RepeatState    State          // of this message's repeat while that is undelivered, and otherwise empty
 }
 

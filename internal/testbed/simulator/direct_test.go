@@ -141,6 +141,7 @@ radio: %s`, crowdSize, directRadio))
 	f.waitForDelivery(directLimit, f.sendBetween(mesh.HandheldID(crowdSize-1), mesh.HandheldID(crowdSize-2), false), mesh.HandheldID(crowdSize-2))
 	f.Run(5 * time.Second)
 	assert.Len(t, f.GetStack(mesh.HandheldID(7)).Router.ListDirectPeers(), crowdSize-1)
+	t.Log(f.countDirectLinkEnds()/2, "links")
 	assert.Less(t, f.countDirectLinkEnds(), 8*crowdSize)
 
 	f.Restart(scenario.DiskSame, f.listDrones()...)
@@ -199,4 +200,75 @@ func BenchmarkBasement(b *testing.B) {
 			b.ReportMetric(float64(delays[len(delays)-1].Milliseconds()), "max-ms")
 		})
 	}
+}
+
+func (f *fixture) listCarriers(sent *history.Message) []mesh.NodeID {
+	status, err := f.GetHandheld(sent.Sender).Messages.ReadStatus(sent.ID)
+	require.NoError(f.t, err)
+	return status.Carriers
+}
+
+func TestCarrierTakesUrgentMessagesToADroneAfterTheirSenderIsLost(t *testing.T) {
+	t.Parallel()
+	f := newTunnelFixture(t, 2, directRadio)
+	carrier, victim := getTunnelHandheld(0), getTunnelHandheld(2)
+	f.Kill(f.listDrones()...)
+	earlier, urgent := f.sendBetween(victim, farHandheld, false), f.sendBetween(victim, farHandheld, true)
+	mayday := f.sendMayday(victim)
+	later := f.sendBetween(victim, farHandheld, false)
+	f.waitUntil(directLimit, "carrier", func() bool { return len(f.listCarriers(mayday)) == 2 && len(f.listCarriers(earlier)) == 2 })
+	assert.ElementsMatch(t, []mesh.NodeID{carrier, getTunnelHandheld(1)}, f.listCarriers(urgent))
+	assert.Empty(t, f.listCarriers(later))
+	assert.Equal(t, history.Never, mayday.AcknowledgedAt, "a carrier is no drone")
+
+	f.Kill(victim, getTunnelHandheld(1), carrier)
+	f.Restart(scenario.DiskSame, carrier)
+	f.Restart(scenario.DiskSame, f.listDrones()...)
+	for _, sent := range []*history.Message{earlier, urgent, mayday} {
+		f.waitForDelivery(5*time.Second, sent, farHandheld)
+		assert.Empty(t, sent.Deliveries[len(sent.Deliveries)-1].Flag)
+	}
+	f.waitUntil(5*time.Second, "release", func() bool { return f.GetHandheld(carrier).Messages.GetCarriedCount() == 0 })
+
+	f.Restart(scenario.DiskSame, victim)
+	f.Restart(scenario.DiskSame, getTunnelHandheld(1)) // submits its parcels again
+	f.finish()
+	f.requireDeliveredOnce(earlier, urgent, later)
+	assert.Zero(t, f.GetHandheld(getTunnelHandheld(1)).Messages.GetCarriedCount())
+}
+
+func TestCarrierGivesAMaydayToACommandPostWithoutAnyDrone(t *testing.T) {
+	t.Parallel()
+	layout := Ladder{ColumnCount: 2, SpacingM: 900, HandheldCells: []int{0, 0, 0}, TunnelDepth: 2, ComputeFactor: 1}
+	parsed, err := scenario.Parse(layout.FormatScenario())
+	require.NoError(t, err)
+	parsed.CommandPost.At = scenario.Position{400, 550} // only the first handheld is within 200 m
+	f := startFixture(t, Config{Scenario: parsed})
+	post, carrier, victim := mesh.HandheldID(0), mesh.HandheldID(1), mesh.HandheldID(2)
+	f.Kill(f.listDrones()...)
+	f.isOffline[post] = true
+	mayday := f.sendMayday(victim)
+	f.waitUntil(directLimit, "carrier", func() bool { return slices.Contains(f.listCarriers(mayday), carrier) })
+	f.isOffline[post], f.isOffline[victim] = false, true
+	f.waitForDelivery(2*directLimit, mayday, post)
+	f.Restart(scenario.DiskSame, f.listDrones()...)
+	f.finish()
+}
+
+func TestMissionLogIsRepairedBetweenHandheldsWithoutADrone(t *testing.T) {
+	t.Parallel()
+	f := newTunnelFixture(t, 1, directRadio)
+	author, reader := getTunnelHandheld(0), getTunnelHandheld(1)
+	f.Kill(f.listDrones()...)
+	const markerCount = 30
+	hasAllEvents := func() bool { return f.GetEnvironment(reader).Counters["mission_events"] >= markerCount }
+	for index := range markerCount {
+		body := fmt.Appendf(nil, `{"uid":"%d","position":{"latitude":1,"longitude":1}}`, index)
+		f.SendMessage(author, message.Request{Content: message.Content{Channel: message.AllHands, ContentType: client.ContentTypeMarker, Body: body}})
+	}
+	f.waitUntil(2*directLimit, "delivery", hasAllEvents)
+	f.Run(time.Second) // the author gets the receipts
+	f.Restart(scenario.DiskEmpty, reader)
+	clear(f.GetEnvironment(reader).Counters)
+	f.waitUntil(10*time.Second, "repair", hasAllEvents)
 }

@@ -15,6 +15,9 @@ type Ladder struct {
 	// HandheldCells gives, for each handheld, the column to whose east it stands, between four drones.
 	// Each handheld is a group, and thus a machine, of its own.
 	HandheldCells []int
+	// TunnelDepth is the number of handhelds, after the first, that hear no drone. They stand in a line from the first one's cell,
+	// and each hears only the next. Other handhelds then also hear each other.
+	TunnelDepth int
 	// ComputeFactor scales job durations: 0.05 makes 20 KB take as long as a standard job.
 	ComputeFactor float64
 	// WiFiProfile, unless empty, selects the Wi-Fi model, whose signals do fade.
@@ -23,6 +26,8 @@ type Ladder struct {
 
 // ladderMarginM separates the drones from the edge of the area.
 const ladderMarginM = 100
+
+const tunnelSpacingM = 120
 
 func (l Ladder) getPosition(column, row float64) geo.Point {
 	return geo.Point{X: ladderMarginM + column*float64(l.SpacingM), Y: ladderMarginM + row*float64(l.SpacingM)}
@@ -34,6 +39,9 @@ func (l Ladder) FormatScenario() string {
 	corner := l.getPosition(float64(l.ColumnCount-1), 1)
 	fmt.Fprintf(&text, "area: {width_m: %g, height_m: %g}\ncommand_post: {at: [0, 0]}\n", corner.X+ladderMarginM, corner.Y+ladderMarginM)
 	radioKeys := "drone: {shadowing_sigma_db: 0, correlation_time_s: 13}, handheld: {shadowing_sigma_db: 0}"
+	if l.TunnelDepth > 0 {
+		radioKeys += ", direct: {range_m: 200, shadowing_sigma_db: 0}"
+	}
 	if l.WiFiProfile != "" {
 		radioKeys = fmt.Sprintf("wifi: {profile: %s}", l.WiFiProfile)
 	}
@@ -44,8 +52,11 @@ func (l Ladder) FormatScenario() string {
 	}
 	text.WriteString("handhelds:\n")
 	for index, cell := range l.HandheldCells {
-		at := l.getPosition(float64(cell)+0.5, 0.5)
-		fmt.Fprintf(&text, "  - {name: handheld%d, count: 1, walk_mps: 0, placement: {kind: point, at: [%g, %g], radius_m: 50}}\n", index, at.X, at.Y)
+		at, radiusM, lossDB := l.getPosition(float64(cell)+0.5, 0.5), 50, 0
+		if l.TunnelDepth > 0 && index <= l.TunnelDepth {
+			at.X, radiusM, lossDB = at.X+float64(index*tunnelSpacingM), 1, 100*min(index, 1)
+		}
+		fmt.Fprintf(&text, "  - {name: handheld%d, count: 1, walk_mps: 0, drone_loss_db: %d, placement: {kind: point, at: [%g, %g], radius_m: %d}}\n", index, lossDB, at.X, at.Y, radiusM)
 	}
 	return text.String()
 }

@@ -104,6 +104,9 @@ func (t *trial) drawScenario(seed uint64, hasWiFi bool) string {
 	if hasWiFi {
 		t.ladder.WiFiProfile = t.drawWiFiProfile()
 	}
+	if seed%tunnelTrialPeriod == tunnelTrialPeriod-1 && !hasWiFi {
+		t.drawTunnel()
+	}
 	return t.ladder.FormatScenario() + fmt.Sprintf(`seed: %d
 duration_s: %g
 jobs:

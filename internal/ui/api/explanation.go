@@ -8,6 +8,7 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
+	"github.com/vuhara/swarmnet/internal/mission/fold"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 )
@@ -105,6 +106,9 @@ func explainMessage(status message.Status) string {
 		}
 	case message.Queued:
 		text = "Queued on this handheld; not yet stored on two drones."
+		if len(status.Carriers) > 0 {
+			text += " " + fold.FormatCount(len(status.Carriers), "other handheld") + " will carry it to a drone."
+		}
 		if status.Detail != "" {
 			text += " Latest refusal: " + status.Detail + "."
 		}

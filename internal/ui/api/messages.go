@@ -182,7 +182,8 @@ func convertMessage(roster *roster.Roster, status message.Status, undeliveredLim
 		ID:   status.ID.String(), State: client.MessageState(status.State), Explanation: explainMessage(status),
 		Channel: status.Channel, Recipients: recipients, Content: convertContent(status.Content),
 		SentAt: status.SentAt.UTC(), Drones: convertDronePair(status.Drones), CopyCount: status.CopyCount,
-		Revoked: convertAll(status.Revoked, getContact), RecipientCount: status.RecipientCount, UndeliveredCount: len(status.Undelivered),
+		Carriers: convertAll(status.Carriers, getContact),
+		Revoked:  convertAll(status.Revoked, getContact), RecipientCount: status.RecipientCount, UndeliveredCount: len(status.Undelivered),
 		Undelivered: convertAll(status.Undelivered[:min(len(status.Undelivered), undeliveredLimit)], getContact),
 	}
 }

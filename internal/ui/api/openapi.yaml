@@ -755,8 +755,12 @@ components:
           properties:
             position: {$ref: "#/components/schemas/Position"}
             handheld_position: {$ref: "#/components/schemas/Position", description: "It is position, unless that is the last report of the caller's own browser."}
-            drones: {type: array, items: {type: string}, description: The drones that the handheld has a link to.}
             scan_core_count: {type: integer, description: "The cores on which the handheld can scan images itself."}
+            drones: {type: array, items: {type: string}, description: "The drones that the handheld has a link to, also through other handhelds."}
+            gateway: {$ref: "#/components/schemas/Contact", description: "The handheld that hears the drone, if this one reaches it only through others."}
+            relay_count: {type: integer, description: The handhelds between this one and its drone.}
+            nearby_count: {type: integer, description: The handhelds that it reaches without a drone. It looks for them only while it or they lack one.}
+            carried_count: {type: integer, description: The urgent messages of other handhelds that it carries to a drone.}
             open_job_count: {type: integer}
             open_message_count: {type: integer, description: Sent and not yet delivered.}
             inbox_cursor: {type: integer, format: int64}
@@ -1038,6 +1042,7 @@ components:
             recipient_count: {type: integer}
             undelivered_count: {type: integer}
             undelivered: {type: array, items: {$ref: "#/components/schemas/Contact"}, description: A listing cuts it to 20.}
+            carriers: {type: array, items: {$ref: "#/components/schemas/Contact"}, description: "The handhelds that have saved a queued urgent message, and will give it to the first drone that they meet."}
             revoked: {type: array, items: {$ref: "#/components/schemas/Contact"}, description: The recipients that were revoked before they got the message.}
             phones: {type: array, items: {$ref: "#/components/schemas/PhoneReceipt"}, description: "The phones that the message names, and those that have confirmed it as an answer or an assignment. The state delivered describes only handhelds."}
     MessageList:

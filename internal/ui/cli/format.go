@@ -114,9 +114,12 @@ func formatJob(job client.Job) string {
 }
 
 func formatMessage(sent client.Message) string {
+	const nameLimit = 20
 	lines := []string{sent.Explanation}
+	if len(sent.Carriers) > 0 {
+		lines = append(lines, "Carried by "+joinCallsigns(sent.Carriers[:min(nameLimit, len(sent.Carriers))]))
+	}
 	if len(sent.Undelivered) > 0 {
-		const nameLimit = 20
 		line := "Not yet received by " + joinCallsigns(sent.Undelivered[:min(nameLimit, len(sent.Undelivered))])
 		if sent.UndeliveredCount > nameLimit {
 			line += fmt.Sprintf(" and %d more", sent.UndeliveredCount-nameLimit)

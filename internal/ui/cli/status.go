@@ -155,6 +155,14 @@ func formatOverview(current overview) string {
 		"Drones in range: " + cmp.Or(strings.Join(current.Drones, ", "), "NONE"),
 		fold.FormatCount(current.OpenJobCount, "open job") + ", " + fold.FormatCount(current.OpenMessageCount, "undelivered message"),
 	}
+	if current.Gateway != nil {
+		lines[0] += fmt.Sprintf(", through %s (%s)", escapeText(current.Gateway.Callsign), fold.FormatCount(current.RelayCount, "relay"))
+	} else if len(current.Drones) == 0 && current.NearbyCount > 0 {
+		lines[0] += "; " + fold.FormatCount(current.NearbyCount, "handheld") + " in reach"
+	}
+	if current.CarriedCount > 0 {
+		lines = append(lines, "Carrying "+fold.FormatCount(current.CarriedCount, "urgent message")+" of others: go where a drone is in range")
+	}
 	if current.IsRevoked {
 		lines[0] = "REVOKED: " + revokedAdvice
 	}

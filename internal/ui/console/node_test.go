@@ -105,6 +105,8 @@ func (r *process) GetDroneLinks() []mesh.Link {
 	return []mesh.Link{{BytesPerSecond: 2.5e6}}
 }
 
+func (*process) ListDirectPeers() []mesh.NodeID { return nil }
+
 func (r *process) IsHandingOver() bool { return r.p.network != nil && r.p.network.isHandingOver.Load() }
 
 func (r *process) GetChannel(mesh.NodeID) mesh.Channel { return mesh.Channel{} }

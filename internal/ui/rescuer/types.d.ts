@@ -17,6 +17,9 @@ interface Status extends Contact {
   handheld_position?: Position;
   drones: string[];
   scan_core_count?: number;
+  gateway?: Contact;
+  nearby_count?: number;
+  carried_count?: number;
   inbox_cursor: number;
   inbox_read_cursor: number;
   recovering?: boolean;
@@ -62,6 +65,7 @@ interface Message<Data = any> extends Content<Data> {
   recipient_count?: number;
   undelivered?: Contact[];
   undelivered_count?: number;
+  carriers?: Contact[];
   revoked?: Contact[];
   phones?: (Contact & { state: "unconfirmed" | "not_paired" | "received" })[];
 }

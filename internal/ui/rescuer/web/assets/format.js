@@ -109,13 +109,21 @@ export function describePhones({ state, phones = [] }, expected = []) {
   })[phoneState]);
 }
 
+const NAMED_CARRIER_COUNT = 3;
+
+/** Names contacts, which are the first of count. @param {Contact[]} contacts @param {number} count */
+function formatNames(contacts, count) {
+  return contacts.map(formatName).join(", ") + (count > contacts.length ? ` and ${count - contacts.length} more` : "");
+}
+
 /** Describes how far an outgoing message has come toward its handhelds. @param {Message} message @returns {Label} */
-export function describeProgress({ state, is_unsaved: isUnsaved, explanation = "", recipient_count: total = 0, undelivered_count: missingCount = 0, phones = [] }) {
+export function describeProgress({ state, is_unsaved: isUnsaved, explanation = "", recipient_count: total = 0, undelivered_count: missingCount = 0, phones = [], carriers = [] }) {
+  const carried = carriers.length ? ` · carried by ${formatNames(carriers.slice(0, NAMED_CARRIER_COUNT), carriers.length)}` : "";
   const receipts = total > 1 ? ` · received by ${total - missingCount} of ${total}` : "";
   return {
     delivered: { style: phones.every((phone) => phone.state === "received") ? "done" : "stored", text: total > 1 ? `Delivered to all ${total} handhelds` : "Delivered to the handheld" },
     stored: { style: "stored", text: `Stored on two drones${receipts}` },
-    queued: { style: "waiting", text: `Queued on this handheld${receipts}` },
+    queued: { style: "waiting", text: `Queued on this handheld${receipts}${carried}` },
     rejected: { style: "problem", text: explanation },
     pending: { style: "waiting", text: `Not yet on the handheld${isUnsaved ? ". The browser has not saved it, so keep this page open." : ""}` },
   }[state];
@@ -123,8 +131,7 @@ export function describeProgress({ state, is_unsaved: isUnsaved, explanation = "
 
 /** Names the recipients who do not have a message, or returns "". @param {Message} message */
 export function formatMissing({ undelivered = [], undelivered_count: count = 0 }) {
-  const remainder = count - undelivered.length;
-  return count ? `Not yet received by ${undelivered.map(formatName).join(", ")}${remainder ? ` and ${remainder} more` : ""}` : "";
+  return count ? `Not yet received by ${formatNames(undelivered, count)}` : "";
 }
 
 /** @param {{status: string, assignee?: string, assignee_address?: string, verdict?: string}} handling */

@@ -10,7 +10,7 @@ import { saveUnread } from "./conversations.js";
 import { rewindSavedCursors } from "./cursors.js";
 import { createNode, getElement, getInput, render } from "./dom.js";
 import { createEndingPoller, saveFirstCursor } from "./endings.js";
-import { formatCount } from "./format.js";
+import { formatCount, formatName } from "./format.js";
 import { connectHandheld } from "./handheld.js";
 import { followInbox } from "./inbox.js";
 import { alertPoller, lookupPoller } from "./incidents.js";
@@ -26,11 +26,14 @@ import { createLabel } from "./widgets.js";
 
 /** @returns {Label} */
 function describeCoverage() {
-  const { address, drones, revoked } = state.status;
+  const { address, drones, revoked, gateway, nearby_count: nearbyCount, carried_count: carriedCount } = state.status;
   if (state.error) return { style: "problem", text: isTokenRefused(state.error) ? "Not paired" : "Handheld not connected" };
   if (!address) return { style: "waiting", text: "Connecting" };
   if (revoked) return { style: "problem", text: "Handheld revoked" };
-  return drones.length ? { style: "done", text: `${formatCount(drones.length, "drone")} in range` } : { style: "problem", text: "No drone in range" };
+  if (gateway) return { style: "done", text: `Drone through ${formatName(gateway)}` };
+  if (drones.length) return { style: "done", text: `${formatCount(drones.length, "drone")} in range` };
+  if (carriedCount) return { style: "problem", text: `No drone · carrying ${formatCount(carriedCount, "urgent message")}` };
+  return { style: "problem", text: nearbyCount ? `No drone · ${formatCount(nearbyCount, "handheld")} near by` : "No drone in range" };
 }
 
 function renderHeader() {

@@ -1,0 +1,81 @@
+package courier
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+)
+
+const (
+	// maxParcelsPerSender bounds the parcels of one sender, there and on each carrier.
+	maxParcelsPerSender = 16
+	// A parcel goes to promptCarrierCount handhelds at once, and then to a further one every carrierInterval. Those that have come into reach
+	// last go first, because they are the likeliest to leave again.
+	promptCarrierCount, carrierInterval = 8, time.Second
+)
+
+// ListCarriers returns the handhelds that have synced the own message id, in the order of their answers. A restart forgets them.
+func (e *Endpoint) ListCarriers(id ID) []mesh.NodeID {
+	if p := e.own.Get(id); p != nil {
+		return slices.Clone(p.confirmed)
+	}
+	return nil
+}
+
+func (e *Endpoint) offerOwnParcels(peers []mesh.NodeID, now time.Duration) {
+	unstored := e.Messages.ListUnstored(maxParcelsPerSender)
+	for id := range e.own.All() {
+		if !slices.Contains(unstored, id) {
+			e.own.Delete(id)
+		}
+	}
+	if len(unstored) == 0 || len(peers) == 0 {
+		e.peers = nil
+		return
+	}
+	peers = e.rankPeers(peers, now)
+	for _, id := range unstored {
+		p := e.own.Get(id)
+		if p == nil {
+			parcel, age := e.Messages.BuildParcel(id)
+			p = &parcelState{Parcel: parcel, signed: signParcel(e.Keyring, &parcel), createdAt: now - age, attempts: map[mesh.NodeID]*attempt{}}
+			e.own.Set(id, p)
+		}
+		if len(p.Data) <= MaxDataBytes {
+			e.offerParcel(p, peers, now)
+		}
+	}
+}
+
+// rankPeers returns peers with the latest arrivals first. Each sender orders the others differently, so that no few carry everything.
+func (e *Endpoint) rankPeers(peers []mesh.NodeID, now time.Duration) []mesh.NodeID {
+	previous := e.peers
+	e.peers = make(map[mesh.NodeID]time.Duration, len(peers))
+	for _, id := range peers {
+		arrivedAt, wasInReach := previous[id]
+		if !wasInReach {
+			arrivedAt = now
+		}
+		e.peers[id] = arrivedAt
+	}
+	self := e.Environment.Self.ID
+	return slices.SortedFunc(maps.Keys(e.peers), func(a, b mesh.NodeID) int {
+		return cmp.Or(cmp.Compare(e.peers[b], e.peers[a]), cmp.Compare(a-self, b-self))
+	})
+}
+
+func (e *Endpoint) offerParcel(p *parcelState, peers []mesh.NodeID, now time.Duration) {
+	for _, id := range peers {
+		switch {
+		case slices.Contains(p.confirmed, id):
+		case p.attempts[id] != nil:
+			e.sendIfDue(p, id, now)
+		case len(p.confirmed)+len(p.attempts) < promptCarrierCount || now >= p.carrierTime:
+			p.carrierTime = now + carrierInterval
+			e.sendIfDue(p, id, now)
+		}
+	}
+}
