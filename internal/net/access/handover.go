@@ -39,7 +39,7 @@ func (r *Roamer) superviseLink(now time.Duration) {
 	if isUp {
 		r.heardTime = max(r.heardTime, heardTime)
 	}
-	if r.links.IsLinkProbing(r.selected.Drone) {
+	if r.links.IsLinkProbing(r.selected.Drone) || r.companions.IsInUse() {
 		r.fallbackEndTime = now + fallbackTime
 		r.setReach(reach{coverageClass: r.reach.coverageClass})
 	}
@@ -76,6 +76,9 @@ func (r *Roamer) reviewDrone(now time.Duration) {
 		// A drone that was only heard is unauthenticated, and one that is no longer advertised may have failed. Neither
 		// is a reason to leave one that works.
 		isCurrent := c.isAdvertised() && now-c.updateTime < 3*tableInterval && now-c.Time < maxTargetAge
+		if c.channel.HasRadarDetection && r.companions.HasLinks() { // the relayed handhelds could not send there
+			return false
+		}
 		return c != r.selected && (isCurrent || r.table.isOnIsland(r.selected)) && (now >= r.guessTime || !r.table.isGuessed(c, now))
 	})
 	if isAlone := r.selected.reachableCount == 1 && (best == nil || r.table.isOnIsland(best)); isAlone && !isBusy && len(r.radio.Channels) > 1 &&
@@ -101,7 +104,7 @@ func (r *Roamer) reviewDrone(now time.Duration) {
 		if r.table.isGuessed(best, now) {
 			r.guessTime = now + min(guessInterval, (now-r.startTime)/4) // the first drone was a poor sample
 		}
-		r.state, r.next, r.deadline = stateLeaving, best, now+leaveTime
+		r.state, r.next, r.deadline = stateLeaving, best, now+r.announceMove(best.channel, leaveTime)
 		r.links.AnnounceLeave(r.selected.Drone)
 	}
 }

@@ -37,13 +37,15 @@ func (r *Roamer) findDrone(now time.Duration) {
 		if c.isHeard && c.heardTime >= max(r.listenTime, now-maxSilence) {
 			maxFailureCount *= 2
 		}
-		return r.failureCount < maxFailureCount && r.table.estimateSNR(c, now) >= minSNRDB
+		return r.failureCount < maxFailureCount && r.mayJoin(c, now) && r.table.estimateSNR(c, now) >= minSNRDB
 	})
 	if best != nil {
 		r.startJoin(best, now)
 		return
 	}
-	r.scanChannel(now)
+	if !r.stayForCompanions(now) {
+		r.scanChannel(now)
+	}
 }
 
 func (r *Roamer) scanChannel(now time.Duration) {
@@ -53,6 +55,9 @@ func (r *Roamer) scanChannel(now time.Duration) {
 	r.selectDrone(nil)
 	if r.scanIndex < 0 && r.latest == nil && len(r.table.candidates) > 0 { // the swarm uses this channel, so probably the next one too
 		r.scanIndex = slices.Index(r.radio.Channels, *r.channel)
+	}
+	if r.scanIndex < 0 && r.latest != nil && r.table.connectedTime >= r.heardTime-reviewInterval { // a handheld that has gone indoors finds its team there
+		r.scanIndex = slices.Index(r.radio.Channels, *r.latest.channel) - 1
 	}
 	r.scanIndex = (r.scanIndex + 1) % len(r.radio.Channels)
 	r.changeChannel(&r.radio.Channels[r.scanIndex], now)
@@ -77,6 +82,7 @@ func (r *Roamer) advanceJoin(now time.Duration) {
 	case isUp && heardTime >= r.deadline-joinTimeout:
 		r.state, r.latest, r.heardTime = stateLinked, r.selected, heardTime
 		r.failureCount, r.selected.failureCount = 0, 0
+		r.meeting = meeting{companions: r.companions, stayTime: now, relayedSolicitationTime: now}
 		r.deadline = now + time.Duration(r.environment.Random.Float64()*float64(reviewInterval))
 	case now >= r.deadline:
 		r.environment.Counters["access_join_failures"]++

@@ -52,6 +52,7 @@ type Roamer struct {
 	radio       Radio
 	links       Links
 	table       candidateTable
+	meeting
 
 	state    state
 	deadline time.Duration
@@ -86,6 +87,7 @@ func NewRoamer(environment *mesh.Environment, accessRadio Radio, links Links, ge
 		listenTime: now, solicitationTime: mesh.Never, scanIndex: -1, switchTime: mesh.Never, handoverDueTime: mesh.Never, postponedUntil: now, guessTime: now, fallbackEndTime: now,
 	}
 	r.table = candidateTable{radio: &r.radio, random: environment.Random, getMotion: getMotion, connectedTime: now}
+	r.meeting = meeting{companions: noCompanions{}, stayTime: now, relayedSolicitationTime: now}
 	r.channel = &r.radio.Channels[environment.Random.IntN(len(r.radio.Channels))]
 	return r, r.radio.configureChannel(r.channel, reach{})
 }
@@ -127,6 +129,9 @@ func (r *Roamer) HandleAdvertisement(advertisement *Advertisement, reachableCoun
 		r.table.connectedTime, r.scanIndex = now, -1
 	}
 	if r.selected.channel != r.channel {
+		if r.switchTime == mesh.Never {
+			r.announceMove(r.selected.channel, advertisement.SwitchDelay)
+		}
 		r.switchTime = now + advertisement.SwitchDelay
 	}
 }
@@ -171,7 +176,7 @@ func (r *Roamer) Tick() {
 		r.advanceJoin(now)
 	case r.state == stateScanning && now >= r.solicitationTime:
 		r.solicitationTime = mesh.Never
-		r.links.SolicitLink(0, 0)
+		r.callOnChannel()
 	case now < r.deadline:
 	case r.state == stateLeaving:
 		r.startJoin(r.next, now)
@@ -204,7 +209,7 @@ func (r *Roamer) changeChannel(channel *radio.ChannelInfo, now time.Duration) {
 	if channel == r.channel {
 		return
 	}
-	r.channel, r.listenTime = channel, now+retuneTime
+	r.channel, r.listenTime, r.hasCalled, r.isExtended = channel, now+retuneTime, false, false
 	r.configureRadio()
 }
 

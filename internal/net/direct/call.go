@@ -12,7 +12,7 @@ import (
 // A call is an unauthenticated broadcast of its sender's ID and distance to a drone. It only suggests a handshake. A handheld
 // without a link to a drone calls periodically, and any handheld answers with a call if it would shorten the caller's path.
 
-// packetCall is followed by the sender, its Uplink.HopCount, and whether it has maxLinkCount links.
+// packetCall is followed by the sender, its Uplink.HopCount, and whether it takes no further link.
 const packetCall = link.DirectFlag | 0x01
 
 const (
@@ -30,8 +30,10 @@ const (
 type caller struct {
 	callTime, answerTime time.Duration // of the next periodic call, and of the next answer or mesh.Never
 	sentTime             time.Duration
-	callCount            int // since the handheld's path to a drone last became longer
-	answerCount          int // of other handhelds, since answerTime was set
+	// offerEndTime ends the latest offer to this handheld, and offeredUntil its own.
+	offerEndTime, offeredUntil time.Duration
+	callCount                  int // since the handheld's path to a drone last became longer
+	answerCount                int // of other handhelds, since answerTime was set
 }
 
 func (n *Network) drawDelay(limit time.Duration) time.Duration {
@@ -61,8 +63,16 @@ func extendPath(hopCount int) int {
 	return hopCount + 1
 }
 
+func (n *Network) isScanning() bool {
+	_, isStaying := n.host.GetContact()
+	return n.uplink.HopCount == 0 && !isStaying
+}
+
 func (n *Network) sendDueCall() {
-	isCalling := n.uplink.HopCount != 1 && !n.host.IsHandingOver()
+	isCalling := n.uplink.HopCount != 1
+	if isCalling {
+		isCalling, _ = n.host.GetContact()
+	}
 	if isCalling && n.now >= n.callTime {
 		limit := callInterval
 		if n.uplink.HopCount > 0 {
@@ -88,8 +98,8 @@ func (n *Network) sendCall() {
 		n.layer.SolicitLink(0, 0) // broadcasts the certificate that the roster lacks
 	}
 	n.countEvent("direct_calls")
-	n.answerTime, n.sentTime = mesh.Never, n.now
-	n.header = n.header[:0].Byte(packetCall).Node(self).Size(n.uplink.HopCount).Bool(len(n.peers) >= maxLinkCount)
+	n.answerTime, n.sentTime, n.offeredUntil = mesh.Never, n.now, n.now+retryInterval
+	n.header = n.header[:0].Byte(packetCall).Node(self).Size(n.uplink.HopCount).Bool(len(n.peers) >= maxLinkCount || n.isScanning())
 	n.radio.Radio.Send(radio.BroadcastAccess, n.header, radio.Marking{Kind: radio.KindBeacon, ControlBytes: len(n.header)})
 }
 
@@ -104,6 +114,9 @@ func (n *Network) receiveCall(packet *radio.Packet) {
 	case n.keyring.IsMember(id):
 		n.recordCandidate(id, packet, hopCount, isFull)
 		n.considerAnswer(id, hopCount)
+		if !isFull && isShorter(extendPath(hopCount), n.uplink.HopCount) {
+			n.offerEndTime = n.now + offerLifetime
+		}
 	case n.keyring.IsRevoked(id) && n.startLayer():
 		n.layer.SolicitLink(id, packet.Source) // sends its revocation instead of a handshake
 	}

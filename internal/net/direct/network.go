@@ -32,6 +32,7 @@ const AnyDrone mesh.NodeID = 0
 const (
 	kindData   = iota + 1 // the number of links that it has taken, its destination, and its content
 	kindUpdate            // see table.go
+	kindMove              // a channel and the time until the change
 )
 
 // Host is the layer above, which has the links to drones.
@@ -40,8 +41,11 @@ type Host interface {
 	GetDrone() mesh.NodeID
 	// ProbeDrones tests the links to drones that have been silent, and reports whether any other is left.
 	ProbeDrones() (isAnyHeard bool)
-	// IsHandingOver reports whether the handheld expects another link to a drone soon.
-	IsHandingOver() bool
+	// GetContact reports whether a handheld without a drone may call now, and whether it stays on its channel. One that only
+	// scans it takes no link but toward a drone.
+	GetContact() (mayCall, isStaying bool)
+	// FollowMove takes another handheld's change of channel, and reports whether this one follows it.
+	FollowMove(channel uint8, delay time.Duration) bool
 	// HandleDatagram receives a datagram for this handheld, or for AnyDrone while it has a drone. It may modify data.
 	HandleDatagram(class mesh.Class, data []byte)
 }
@@ -83,7 +87,7 @@ func New(config link.Config, access *link.Layer) *Network {
 	}
 	n.linkConfig.Radio, n.linkConfig.IsDirect = n.radio, true
 	n.routes, n.reviewTime = map[mesh.NodeID]route{}, n.now
-	n.caller = caller{callTime: n.now + startDelay, answerTime: mesh.Never, sentTime: n.now}
+	n.caller = caller{callTime: n.now + startDelay, answerTime: mesh.Never, sentTime: n.now, offerEndTime: n.now, offeredUntil: n.now}
 	access.SetDirectReceiver(n.receivePacket)
 	return n
 }
@@ -230,6 +234,8 @@ func (h *linkHandler) HandleDatagram(from *link.Neighbor, class mesh.Class, data
 		n.handleData(class, data[1:])
 	case len(data) > 0 && data[0] == kindUpdate:
 		n.handleUpdate(from.Context.(*peer), data[1:])
+	case len(data) > 0 && data[0] == kindMove:
+		n.handleMove(from.Context.(*peer), data[1:])
 	default:
 		n.countEvent("direct_malformed")
 	}

@@ -100,11 +100,14 @@ const (
 )
 
 func (n *Network) getNeed(c *candidate) int {
+	mayCall, _ := n.host.GetContact()
 	switch hopCount := n.routes[c.id].hopCount; {
 	case hopCount == 1 || c.isFull || n.now < c.retryTime || len(n.peers) >= maxLinkCount:
+	case !mayCall: // the handheld expects a drone of its own
 	case isShorter(extendPath(c.hopCount), n.uplink.HopCount) && (n.uplink.HopCount == 0 || !c.isWeak) && n.now-c.heardTime < n.scaleToCrowd(offerLifetime):
 		return needUplink
 	case n.uplink.HopCount > 0 || c.hopCount > 0: // the drones connect them
+	case n.isScanning():
 	case hopCount == 0:
 		return needRoute
 	case hopCount > 2 && len(n.peers) < sparseLinkCount:

@@ -42,6 +42,9 @@ func newAccessControl(config Config, router *Router) (a *accessControl, err erro
 	default:
 		a.roamer, err = access.NewRoamer(config.Environment, *config.AccessRadio, a, a.GetMotion)
 		config.Link.SetSelector(a.roamer)
+		if config.Direct != nil {
+			a.roamer.SetCompanions(config.Direct)
+		}
 		router.parking.isAwaited = func(mesh.NodeID) bool { return a.roamer.IsHandingOver() }
 	}
 	return a, err

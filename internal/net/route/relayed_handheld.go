@@ -84,8 +84,19 @@ func (c *relayClient) ProbeDrones() (isAnyHeard bool) {
 	return isAnyHeard
 }
 
-// IsHandingOver implements direct.Host.
-func (c *relayClient) IsHandingOver() bool { return c.router.IsHandingOver() }
+// GetContact implements direct.Host.
+func (c *relayClient) GetContact() (mayCall, isStaying bool) {
+	if roamer := c.router.access.roamer; roamer != nil {
+		return roamer.GetContact()
+	}
+	return true, true
+}
+
+// FollowMove implements direct.Host.
+func (c *relayClient) FollowMove(channel uint8, delay time.Duration) bool {
+	roamer := c.router.access.roamer
+	return roamer != nil && roamer.FollowMove(channel, delay)
+}
 
 // HandleDatagram implements direct.Host.
 func (c *relayClient) HandleDatagram(class mesh.Class, data []byte) {

@@ -272,3 +272,58 @@ func TestMissionLogIsRepairedBetweenHandheldsWithoutADrone(t *testing.T) {
 	clear(f.GetEnvironment(reader).Counters)
 	f.waitUntil(10*time.Second, "repair", hasAllEvents)
 }
+
+const wifiRadio = "{wifi: {profile: three_radio}}"
+
+func (f *fixture) waitForUplink(timeout time.Duration, id mesh.NodeID) {
+	f.t.Helper()
+	start := f.Now()
+	f.waitUntil(timeout, "path to a drone", func() bool { return len(f.GetStack(id).Router.GetDroneLinks()) > 0 })
+	f.t.Log(id, "has a drone after", f.Now()-start)
+}
+
+func TestDirectLinksFindTheGatewaysChannelAndFollowItsHandovers(t *testing.T) {
+	t.Parallel()
+	parsed, err := scenario.Parse(`
+seed: 1
+duration_s: 150
+area: {width_m: 3000, height_m: 3000}
+command_post: {at: [2500, 2500]}
+drones: [` + movingDrones + `]
+handhelds:
+  - {name: far, count: 1, walk_mps: 0, placement: {kind: point, at: [2500, 2500], radius_m: 1}}
+  - {name: door, count: 1, walk_mps: 0, placement: {kind: point, at: [1000, 1000], radius_m: 1}}
+  - {name: hall, count: 1, walk_mps: 0, drone_loss_db: 100, placement: {kind: point, at: [1130, 1000], radius_m: 1}}
+  - {name: cellar, count: 1, walk_mps: 0, drone_loss_db: 100, placement: {kind: point, at: [1260, 1000], radius_m: 1}}
+radio: ` + wifiRadio)
+	require.NoError(t, err)
+	f := startFixture(t, Config{Scenario: parsed})
+	cellar := getTunnelHandheld(2)
+	f.waitForUplink(20*time.Second, cellar)
+	for range 80 {
+		sent := f.sendBetween(cellar, farHandheld, true)
+		f.waitForDelivery(directLimit, sent, farHandheld)
+		f.Run(time.Second)
+	}
+	assert.GreaterOrEqual(t, f.GetCounters()["direct_moves_followed"], uint64(4))
+	f.finish()
+}
+
+func TestDirectLinksMeetOnOneChannelAndScanTogether(t *testing.T) {
+	t.Parallel()
+	f := newTunnelFixture(t, 3, wifiRadio)
+	first, last := getTunnelHandheld(0), getTunnelHandheld(3)
+	f.waitForUplink(30*time.Second, last)
+	f.Kill(f.listDrones()...)
+	start := f.Now()
+	f.waitForDelivery(20*time.Second, f.sendBetween(first, last, false), last)
+	t.Log("the handhelds have met after", f.Now()-start)
+	f.Run(10 * time.Second)
+	for range 30 { // several sweeps, of which a full one passes four channels on which no handheld may send
+		f.waitForDelivery(2*directLimit, f.sendBetween(last, first, false), first)
+		f.Run(time.Second)
+	}
+	f.Restart(scenario.DiskSame, f.listDrones()...)
+	f.waitForUplink(30*time.Second, last)
+	f.finish()
+}

@@ -104,7 +104,7 @@ func (t *trial) drawScenario(seed uint64, hasWiFi bool) string {
 	if hasWiFi {
 		t.ladder.WiFiProfile = t.drawWiFiProfile()
 	}
-	if seed%tunnelTrialPeriod == tunnelTrialPeriod-1 && !hasWiFi {
+	if seed%tunnelTrialPeriod == tunnelTrialPeriod-1 {
 		t.drawTunnel()
 	}
 	return t.ladder.FormatScenario() + fmt.Sprintf(`seed: %d
