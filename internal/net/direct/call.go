@@ -9,10 +9,10 @@ import (
 	"github.com/vuhara/swarmnet/internal/net/radio"
 )
 
-// A call is an unauthenticated broadcast of its sender's ID and distance to a drone. It only suggests a handshake. A handheld
-// without a link to a drone calls periodically, and any handheld answers with a call if it would shorten the caller's path.
+// A call is an unauthenticated broadcast of its sender's ID and the cost of its path to a drone. It only suggests a handshake. A handheld
+// without a link to a drone calls periodically, and any handheld answers with a call if it would improve the caller's path.
 
-// packetCall is followed by the sender, its Uplink.HopCount, and whether it takes no further link.
+// packetCall is followed by the sender, the cost of its Uplink or 0, and whether it takes no further link.
 const packetCall = link.DirectFlag | 0x01
 
 const (
@@ -48,19 +48,6 @@ func (n *Network) scaleToCrowd(interval time.Duration) time.Duration {
 // CallSoon restarts the calls, as after a change of channel.
 func (n *Network) CallSoon() {
 	n.callTime, n.callCount = n.environment.Clock.Now()+n.drawDelay(n.scaleToCrowd(lossDelay)), 0
-}
-
-// isShorter reports whether a path of hopCount links is shorter than one of otherCount. A count of 0 is no path.
-func isShorter(hopCount, otherCount int) bool {
-	return hopCount > 0 && hopCount <= MaxRelayCount+1 && (otherCount == 0 || hopCount < otherCount)
-}
-
-// extendPath returns the hop count of a neighbor of a handheld that has hopCount.
-func extendPath(hopCount int) int {
-	if hopCount == 0 {
-		return 0
-	}
-	return hopCount + 1
 }
 
 func (n *Network) isScanning() bool {
@@ -99,22 +86,22 @@ func (n *Network) sendCall() {
 	}
 	n.countEvent("direct_calls")
 	n.answerTime, n.sentTime, n.offeredUntil = mesh.Never, n.now, n.now+retryInterval
-	n.header = n.header[:0].Byte(packetCall).Node(self).Size(n.uplink.HopCount).Bool(len(n.peers) >= maxLinkCount || n.isScanning())
+	n.header = n.header[:0].Byte(packetCall).Node(self).Size(n.uplink.cost).Bool(n.isFull())
 	n.radio.Radio.Send(radio.BroadcastAccess, n.header, radio.Marking{Kind: radio.KindBeacon, ControlBytes: len(n.header)})
 }
 
 func (n *Network) receiveCall(packet *radio.Packet) {
 	n.now = n.environment.Clock.Now()
 	reader := wire.NewReader(packet.Data[1:])
-	id, hopCount, isFull := reader.Node(), reader.Count(MaxRelayCount+1), reader.Bool()
+	id, cost, isFull := reader.Node(), reader.Count(maxCost), reader.Bool()
 	switch {
 	case reader.Err() != nil || !id.IsHandheld() || id.IsCamera():
 		n.countEvent("direct_malformed")
 	case id == n.environment.Self.ID: // a broadcast on an IP network returns to its sender
 	case n.keyring.IsMember(id):
-		n.recordCandidate(id, packet, hopCount, isFull)
-		n.considerAnswer(id, hopCount)
-		if !isFull && isShorter(extendPath(hopCount), n.uplink.HopCount) {
+		c := n.recordCandidate(id, packet, cost, isFull)
+		n.considerAnswer(c)
+		if !isFull && isImprovement(c.cost, c.linkCost, n.uplink.cost) {
 			n.offerEndTime = n.now + offerLifetime
 		}
 	case n.keyring.IsRevoked(id) && n.startLayer():
@@ -122,16 +109,23 @@ func (n *Network) receiveCall(packet *radio.Packet) {
 	}
 }
 
-func (n *Network) considerAnswer(caller mesh.NodeID, hopCount int) {
-	if hopCount == 0 && n.uplink.HopCount == 1 {
+// isFull reports whether no further handheld should open a link to this one.
+func (n *Network) isFull() bool {
+	return len(n.peers) >= maxLinkCount || n.uplink.HopCount > MaxRelayCount || n.isScanning()
+}
+
+func (n *Network) considerAnswer(c *candidate) {
+	if c.cost == 0 && n.uplink.HopCount == 1 {
 		n.host.ProbeDrones() // they may have failed together, and an idle link shows that only after seconds
 	}
 	switch {
-	case n.answerTime != mesh.Never && isShorter(hopCount, n.uplink.HopCount+1):
+	case n.answerTime != mesh.Never && c.cost > 0 && c.cost <= n.uplink.cost:
 		if n.answerCount++; n.answerCount >= sufficientAnswerCount {
 			n.answerTime = mesh.Never
 		}
-	case n.answerTime == mesh.Never && isShorter(extendPath(n.uplink.HopCount), hopCount) && len(n.peers) < maxLinkCount && n.routes[caller].hopCount != 1:
-		n.answerTime, n.answerCount = max(n.now, n.sentTime+minCallInterval)+n.drawDelay(maxAnswerDelay), 0
+	case n.answerTime == mesh.Never && isImprovement(n.uplink.cost, c.linkCost, c.cost) && !n.isFull() && n.routes[c.id].hopCount != 1:
+		// The strong answer first, so that they are not the ones to be dropped.
+		delay := n.drawDelay(maxAnswerDelay/2) + maxAnswerDelay/2*time.Duration(c.linkCost-minLinkCost)/(maxLinkCost-minLinkCost)
+		n.answerTime, n.answerCount = max(n.now, n.sentTime+minCallInterval)+delay, 0
 	}
 }

@@ -55,6 +55,7 @@ type Uplink struct {
 	Drone    mesh.NodeID
 	Gateway  mesh.NodeID // the handheld that has the link to Drone
 	HopCount int         // of links, which is 1 on the gateway
+	cost     int         // see getLinkCost
 }
 
 // Network is one handheld's part of the links between handhelds.

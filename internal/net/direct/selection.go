@@ -26,31 +26,30 @@ const (
 	offerLifetime = 200 * time.Millisecond
 	// unneededLinkLifetime keeps the links of a handheld at the edge of coverage.
 	unneededLinkLifetime = 5 * time.Second
-	// strongSignalDBm is about 6 dB above the level at which a link fails.
-	strongSignalDBm = -81
 )
 
 // candidate is a handheld whose call was heard.
 type candidate struct {
 	id                   mesh.NodeID
 	address              radio.Address
-	hopCount             int // to a drone
-	isFull, isWeak       bool
+	cost, linkCost       int // of its path to a drone or 0, and of a link to it
+	isFull               bool
 	heardTime, retryTime time.Duration
 }
 
-func (n *Network) recordCandidate(id mesh.NodeID, packet *radio.Packet, hopCount int, isFull bool) {
+func (n *Network) recordCandidate(id mesh.NodeID, packet *radio.Packet, cost int, isFull bool) *candidate {
 	c := n.candidates.Get(id)
 	if c == nil {
 		c = &candidate{id: id, retryTime: n.now}
-		if hopCount == 0 && n.uplink.HopCount == 0 && len(n.peers) > 0 { // the caller chooses first, or all that hear it would open a link
+		if cost == 0 && n.uplink.HopCount == 0 && len(n.peers) > 0 { // the caller chooses first, or all that hear it would open a link
 			c.retryTime += n.scaleToCrowd(callerPrecedence + n.drawDelay(callerPrecedence))
 		}
 	}
-	c.address, c.hopCount, c.isFull, c.isWeak, c.heardTime = packet.Source, hopCount, isFull, packet.HasSignal && packet.SignalDBm < strongSignalDBm, n.now
+	c.address, c.cost, c.linkCost, c.isFull, c.heardTime = packet.Source, cost, getLinkCost(packet.SignalDBm), isFull, n.now
 	n.candidates.Delete(id)
 	n.candidates.Set(id, c)
 	n.candidates.Trim(maxCandidateCount, nil)
+	return c
 }
 
 // isLinkAllowed reports whether either end may need a link to id. Stray packets of a closed link would otherwise open it again.
@@ -58,8 +57,8 @@ func (n *Network) isLinkAllowed(id mesh.NodeID) bool {
 	if n.keyring.IsRevoked(id) {
 		return true // the link layer answers with the revocation
 	}
-	c, own := n.candidates.Get(id), n.uplink.HopCount
-	isNeeded := own == 0 || c != nil && (isShorter(extendPath(own), c.hopCount) || isShorter(extendPath(c.hopCount), own))
+	c, own := n.candidates.Get(id), n.uplink.cost
+	isNeeded := own == 0 || c != nil && (isImprovement(own, minLinkCost, c.cost) || isImprovement(c.cost, minLinkCost, own))
 	return isNeeded && (len(n.peers) < maxLinkCount || n.routes[id].hopCount == 1)
 }
 
@@ -69,6 +68,9 @@ func (n *Network) reviewLinks() {
 		interval := reviewInterval + n.scaleToCrowd(reviewInterval/4)
 		n.reviewTime = n.now + interval - n.drawDelay(interval/2)
 		n.closeUnneededLinks()
+		for _, p := range n.peers {
+			p.updateCost()
+		}
 		if best := n.selectCandidate(); best != nil && n.startLayer() {
 			best.retryTime = n.now + retryInterval
 			n.layer.SolicitLink(best.id, best.address)
@@ -104,9 +106,9 @@ func (n *Network) getNeed(c *candidate) int {
 	switch hopCount := n.routes[c.id].hopCount; {
 	case hopCount == 1 || c.isFull || n.now < c.retryTime || len(n.peers) >= maxLinkCount:
 	case !mayCall: // the handheld expects a drone of its own
-	case isShorter(extendPath(c.hopCount), n.uplink.HopCount) && (n.uplink.HopCount == 0 || !c.isWeak) && n.now-c.heardTime < n.scaleToCrowd(offerLifetime):
+	case isImprovement(c.cost, c.linkCost, n.uplink.cost) && n.now-c.heardTime < n.scaleToCrowd(offerLifetime):
 		return needUplink
-	case n.uplink.HopCount > 0 || c.hopCount > 0: // the drones connect them
+	case n.uplink.HopCount > 0 || c.cost > 0: // the drones connect them
 	case n.isScanning():
 	case hopCount == 0:
 		return needRoute
@@ -118,12 +120,7 @@ func (n *Network) getNeed(c *candidate) int {
 
 // selectCandidate prefers the lowest ID among the strong candidates, so that a crowd forms stars, whose paths are short and whose leaves advertise nothing.
 func (n *Network) selectCandidate() (best *candidate) {
-	getRank := func(c *candidate) int {
-		if c.isWeak {
-			return c.hopCount + MaxRelayCount
-		}
-		return c.hopCount
-	}
+	getRank := func(c *candidate) int { return c.cost + c.linkCost }
 	bestNeed, lifetime := needNone, n.scaleToCrowd(candidateLifetime)
 	for id, c := range n.candidates.All() {
 		if n.now-c.heardTime > lifetime {

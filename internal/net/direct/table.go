@@ -34,6 +34,7 @@ type route struct {
 type peer struct {
 	link       *link.Neighbor
 	neededTime time.Duration
+	cost       int // of the link
 
 	// What the peer has advertised.
 	uplink     Uplink
@@ -66,7 +67,10 @@ func (t *table) ListReachable() []mesh.NodeID {
 }
 
 func (n *Network) addPeer(up *link.Neighbor) {
-	p := &peer{link: up, neededTime: n.now, updateTime: n.now, isUpdateDue: true, hopCounts: map[mesh.NodeID]int{}, sentHopCounts: map[mesh.NodeID]int{}}
+	p := &peer{link: up, cost: getLinkCost(up.GetMeanSignal()), neededTime: n.now, updateTime: n.now, isUpdateDue: true, hopCounts: map[mesh.NodeID]int{}, sentHopCounts: map[mesh.NodeID]int{}}
+	if c := n.candidates.Get(up.Peer.ID); c != nil && up.GetMeanSignal() == 0 {
+		p.cost = c.linkCost
+	}
 	up.Context, n.peers = p, append(n.peers, p)
 	n.outdateAll(p)
 	n.selectRoute(up.Peer.ID)
@@ -97,11 +101,8 @@ func (n *Network) forgetRoutes(p *peer) {
 func (n *Network) selectRoute(id mesh.NodeID) {
 	previous, best := n.routes[id], route{}
 	for _, p := range n.peers {
-		hopCount := extendPath(p.hopCounts[id])
-		if p.link.Peer.ID == id {
-			hopCount = 1
-		}
-		if hopCount > 0 && (best.next == nil || hopCount < best.hopCount || hopCount == best.hopCount && p == previous.next) {
+		hopCount := p.hopCounts[id] + 1
+		if (hopCount > 1 || p.link.Peer.ID == id) && (best.next == nil || hopCount < best.hopCount || hopCount == best.hopCount && p == previous.next) {
 			best = route{p, hopCount}
 		}
 	}
@@ -119,24 +120,6 @@ func (n *Network) selectRoute(id mesh.NodeID) {
 	}
 }
 
-// selectUplink keeps the present next hop among equal ones.
-func (n *Network) selectUplink() {
-	best, next := Uplink{}, (*peer)(nil)
-	if drone := n.host.GetDrone(); drone != 0 {
-		best = Uplink{drone, n.environment.Self.ID, 1}
-	}
-	for _, p := range n.peers {
-		if hopCount := extendPath(p.uplink.HopCount); isShorter(hopCount, best.HopCount) || hopCount > 0 && hopCount == best.HopCount && p == n.uplinkPeer {
-			best, next = Uplink{p.uplink.Drone, p.uplink.Gateway, hopCount}, p
-		}
-	}
-	if isShorter(n.uplink.HopCount, best.HopCount) {
-		n.CallSoon()
-		n.callTime += lossDelay
-	}
-	n.uplink, n.uplinkPeer = best, next
-}
-
 func (n *Network) sendUpdate(p *peer) {
 	uplink := n.uplink
 	if p == n.uplinkPeer {
@@ -150,7 +133,7 @@ func (n *Network) sendUpdate(p *peer) {
 		n.environment.WakeBy(p.updateTime)
 		return
 	}
-	update := n.header[:0].Byte(kindUpdate).Bool(!p.isUpdated).Node(uplink.Drone).Node(uplink.Gateway).Size(uplink.HopCount)
+	update := n.header[:0].Byte(kindUpdate).Bool(!p.isUpdated).Node(uplink.Drone).Node(uplink.Gateway).Size(uplink.HopCount).Size(uplink.cost)
 	for id := range p.outdated.All() {
 		if len(update) >= maxUpdateBytes {
 			break
@@ -180,8 +163,8 @@ func setHopCount(hopCounts map[mesh.NodeID]int, id mesh.NodeID, hopCount int) {
 
 func (n *Network) handleUpdate(p *peer, data []byte) {
 	reader := wire.NewReader(data)
-	isFirst, uplink := reader.Bool(), Uplink{reader.Node(), reader.Node(), reader.Count(MaxRelayCount + 1)}
-	if reader.Err() != nil || uplink != (Uplink{}) && (!uplink.Drone.IsDrone() || !uplink.Gateway.IsHandheld() || uplink.HopCount == 0) {
+	isFirst, uplink := reader.Bool(), Uplink{reader.Node(), reader.Node(), reader.Count(MaxRelayCount + 1), reader.Count(maxCost)}
+	if reader.Err() != nil || uplink != (Uplink{}) && (!uplink.Drone.IsDrone() || !uplink.Gateway.IsHandheld() || uplink.HopCount == 0 || uplink.cost == 0) {
 		n.countEvent("direct_malformed")
 		return
 	}
@@ -195,7 +178,7 @@ func (n *Network) handleUpdate(p *peer, data []byte) {
 	}
 	p.uplink, p.hasUpdated = uplink, true
 	if c := n.candidates.Get(p.link.Peer.ID); c != nil && uplink.HopCount > 0 {
-		c.hopCount = uplink.HopCount // a handheld that has a drone again sends no further call
+		c.cost = uplink.cost // a handheld that has a drone again sends no further call
 	}
 	for reader.More() {
 		id, hopCount := reader.Node(), reader.Count(maxHopCount-1)
@@ -203,7 +186,7 @@ func (n *Network) handleUpdate(p *peer, data []byte) {
 			n.countEvent("direct_malformed")
 			break
 		}
-		if hopCount == 0 || id.IsHandheld() && id != n.environment.Self.ID && len(p.hopCounts) < maxTableSize {
+		if hopCount == 0 || id.IsHandheld() && id != n.environment.Self.ID && id != p.link.Peer.ID && len(p.hopCounts) < maxTableSize {
 			setHopCount(p.hopCounts, id, hopCount)
 			n.selectRoute(id)
 		}

@@ -160,7 +160,7 @@ func (c *relayClient) runTimers(now time.Duration) {
 	if uplink.Drone != c.joined.Drone {
 		c.role.epochs.advance(&neighbor{})
 	}
-	if uplink != c.joined || now >= c.joinTime {
+	if uplink.Drone != c.joined.Drone || uplink.Gateway != c.joined.Gateway || now >= c.joinTime {
 		c.joined, c.joinTime = uplink, now+max(joinRetryInterval, 2*c.drone.RoundTrip)
 		join := appendEpoch(wire.Buffer{kindJoin}.Node(uplink.Gateway).Size(uplink.HopCount), c.role.epochs.value).Duration(now)
 		c.router.Send(uplink.Drone, mesh.ProtocolRelay, joinClass, appendMotion(join, c.router.locator.getMotion(now)))
