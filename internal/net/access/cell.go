@@ -114,6 +114,8 @@ type Radio struct {
 	GetSettings func(channel radio.ChannelInfo) radio.Settings
 	// IsMonitoring lets a drone overhear the uploads to others.
 	IsMonitoring bool
+	// HasDronePaths lets a drone also reach other drones over this radio.
+	HasDronePaths bool
 
 	rateCount uint8 // see Roamer.LimitRates
 }

@@ -1,6 +1,7 @@
 package access
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -13,34 +14,29 @@ import (
 const (
 	// interferenceDB is by how much the SINR of a frame is typically below its SNR.
 	interferenceDB = 2
-	// The standard deviations of that SINR at the handheld's drone, and at a drone that has not measured the signal.
-	measuredSigmaDB, predictedSigmaDB = 2.0, 3.0
+	// sinrSigmaDB is the standard deviation of that SINR at a drone that has not measured the signal.
+	sinrSigmaDB = 3.0
 	// maxShadowingDB is the part of a measured excess loss that is not expected toward other drones.
 	maxShadowingDB = 3.0
+	// Below minLimitedMCS a packet lasts so long that the short frames of other nodes hit most of them.
+	minLimitedMCS = 1
 	// minOverheardShare is worth the report of the missing chunks.
 	minOverheardShare = 0.15
 )
 
-// accessRates lists the rates of one stream in 20 MHz by MCS, with the SINR that each is assumed to need.
-var accessRates = [...]struct{ mbit, sinrDB float64 }{{6.5, 3}, {13, 6}, {19.5, 8.5}, {26, 12}, {39, 15}, {52, 19}, {58.5, 20.5}, {65, 22}}
+// ratesMbit holds the rate of each MCS with one stream in 20 MHz.
+var ratesMbit = [len(requiredSINRsDB)]float64{6.5, 13, 19.5, 26, 39, 52, 58.5, 65}
 
-// predictDelivery returns the share of packets that arrive at the rate of mcs.
-func predictDelivery(mcs int, snrDB, sigmaDB float64) float64 {
-	return math.Erfc((accessRates[mcs].sinrDB+interferenceDB-snrDB)/sigmaDB/math.Sqrt2) / 2
+// predictShare returns the part of an upload at mcs that a drone with the predicted snrDB decodes.
+func predictShare(mcs int, snrDB float64) float64 {
+	return math.Erfc((requiredSINRsDB[mcs]+interferenceDB-snrDB)/sinrSigmaDB/math.Sqrt2) / 2
 }
 
 // selectOverhearing returns the cheapest rate limit for an upload with snrDB at its drone and listenerSNRDB at another.
 func selectOverhearing(snrDB, listenerSNRDB, repairSecondsPerByte float64) (best mesh.Overhearing) {
-	var secondsPerByte [len(accessRates)]float64
-	unlimited := 0
-	for mcs, rate := range accessRates {
-		if secondsPerByte[mcs] = 8e-6 / rate.mbit / predictDelivery(mcs, snrDB, measuredSigmaDB); secondsPerByte[mcs] < secondsPerByte[unlimited] {
-			unlimited = mcs
-		}
-	}
-	bestGain := 0.0
-	for mcs := unlimited; mcs >= 0; mcs-- {
-		share, extra := predictDelivery(mcs, listenerSNRDB, predictedSigmaDB), secondsPerByte[mcs]-secondsPerByte[unlimited]
+	unlimited, bestGain := findFastestMCS(snrDB-fastMarginDB), 0.0
+	for mcs := unlimited; mcs >= min(unlimited, minLimitedMCS); mcs-- {
+		share, extra := predictShare(mcs, listenerSNRDB), 8e-6/ratesMbit[mcs]-8e-6/ratesMbit[unlimited]
 		if gain := (share-minOverheardShare)*repairSecondsPerByte - extra; gain > bestGain {
 			best, bestGain = mesh.Overhearing{Share: share, RateCount: uint8(mcs + 1), ExtraSecondsPerByte: extra}, gain
 		}
@@ -69,14 +65,10 @@ func (r *Roamer) LimitRates(rateCount uint8) {
 	}
 }
 
-// limitRateMask returns the rates of mask among the rateCount slowest, or else its slowest. A zero rateCount is no limit.
+// limitRateMask returns the rates of mask among the rateCount slowest, or else the fastest of those. A zero rateCount is no limit.
 func limitRateMask(mask, rateCount uint8) uint8 {
-	if rateCount == 0 || int(rateCount) >= len(accessRates) {
+	if rateCount == 0 || int(rateCount) >= len(ratesMbit) {
 		return mask
 	}
-	allowed := uint8(1)<<rateCount - 1
-	if mask == 0 {
-		return allowed
-	}
-	return mask&allowed | mask&-mask
+	return cmp.Or(cmp.Or(mask, math.MaxUint8)&(1<<rateCount-1), 1<<(rateCount-1))
 }

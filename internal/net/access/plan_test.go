@@ -82,8 +82,8 @@ func TestRateIsLimitedOnlyWhereTheRepairsCostMore(t *testing.T) {
 	require.Equal(t, mesh.Overhearing{}, selectOverhearing(21, -3, costly))
 }
 
-func TestRateLimitLeavesAtLeastOneRateOfTheMask(t *testing.T) {
-	for _, c := range []struct{ mask, rateCount, expected uint8 }{{0, 0, 0}, {0, 3, 0b111}, {0, 200, 0}, {0b11110, 3, 0b110}, {0b11000, 2, 0b1000}} {
+func TestRateLimitLeavesAtLeastOneRate(t *testing.T) {
+	for _, c := range []struct{ mask, rateCount, expected uint8 }{{0, 0, 0}, {0, 3, 0b111}, {0, 200, 0}, {0b11110, 3, 0b110}, {0b11000, 2, 0b10}} {
 		require.Equal(t, c.expected, limitRateMask(c.mask, c.rateCount), "%+v", c)
 	}
 }

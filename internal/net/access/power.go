@@ -59,6 +59,7 @@ func getCoveredDistance(a, b *predict.Motion, channel *radio.ChannelInfo, snrDB 
 
 func (s *Server) measureClients(now time.Duration) {
 	s.clientSNRDB, s.clientDistanceM = math.Inf(1), 0
+	s.measurePaths(now)
 	s.neighborhood.ListClients(func(signalDBm float64, motion *predict.Motion) {
 		snrDB := signalDBm - getNoiseDBm(s.channel)
 		s.clientSNRDB = min(s.clientSNRDB, snrDB)

@@ -100,6 +100,9 @@ func (h *handshaker) receivePacket(packet *radio.Packet) bool {
 	case packetResponse:
 		return h.receiveResponse(packet)
 	case packetSolicitation:
+		if readSender(packet.Data).IsDrone() && h.isFromDroneOnAccess(packet, InterfaceMesh) {
+			return true // it answers a packet of a lost session, and the new one must begin on the mesh radio
+		}
 		return h.receiveSolicitation(packet)
 	case packetBulletin:
 		return h.receiveBulletin(packet)

@@ -87,6 +87,7 @@ type localNode struct {
 
 	widthsMHz       [radio.RoleCount]int // of the Devices; 0 for a role without one
 	thirdContention contentionMeter
+	thirdBroadcast  radio.Address // see assignThirdRole
 
 	interfaces [interfaceCount]*radioInterface // a handheld's InterfaceMesh entry is nil
 	table      neighborTable
@@ -149,6 +150,7 @@ func New(config Config) (*Layer, error) {
 	for _, device := range config.Devices {
 		l.widthsMHz[device.GetRole()] = device.ListChannels()[0].MaxWidthMHz
 	}
+	l.assignThirdRole()
 	l.interfaces = newInterfaces(&l.localNode, config.Limits)
 	if err := l.rotateBeaconKeys(); err != nil {
 		return nil, fmt.Errorf("link: generate beacon keys: %w", err)

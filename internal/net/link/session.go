@@ -99,7 +99,7 @@ func (n *Neighbor) sealAndSend(packet []byte, flags byte, content *segment, addr
 	packet[dataHeaderBytes] = flags
 	packet = s.sealPacket(packet, framesOffset, content.isOverhearable())
 	marking.ControlBytes = min(marking.ControlBytes, len(packet))
-	if address == radio.BroadcastMesh || address == radio.BroadcastThird {
+	if address == radio.BroadcastMesh || address == l.thirdBroadcast {
 		packet = append(appendSenderHeader(nil, packetCall, n.Peer.ID), packet...)
 	}
 	l.radio.Send(address, packet, marking)
@@ -120,6 +120,9 @@ func (l *localNode) receiveCall(packet *radio.Packet) bool {
 func (s *session) receivePacket(packet *radio.Packet) bool {
 	n, data := s.neighbor, packet.Data
 	number := binary.LittleEndian.Uint32(data[4:])
+	if n.local.isFromDroneOnAccess(packet, n.radio.kind) {
+		packet.Role = radio.RoleThird
+	}
 	// The third radio carries only the traffic of a link that is up.
 	if packet.Role == radio.RoleThird && (s != n.session || !n.isUp) {
 		return true

@@ -33,6 +33,8 @@ type thirdPath struct {
 	marginDB float64
 	callTime time.Duration
 	meter    burstMeter
+
+	hasAccessPath bool // see SetAccessPath
 }
 
 func (t *thirdPath) recordArrival(packet *radio.Packet) {
@@ -50,13 +52,13 @@ func (t *thirdPath) getAnswerLane() lane {
 
 // hasThirdRadio is false after a radar has turned it off.
 func (b *burstTransport) hasThirdRadio() bool {
-	return b.radio.kind == InterfaceMesh && b.local.thirdContention.survey.ID != 0
+	return b.radio.kind == InterfaceMesh && b.local.thirdContention.survey.ID != 0 && (b.third.hasAccessPath || !b.local.isThirdOnAccess())
 }
 
 func (b *burstTransport) readSurveys() {
 	b.radio.contention.readSurvey(b.local, b.address)
 	if b.local.widthsMHz[radio.RoleThird] != 0 {
-		b.local.thirdContention.readSurvey(b.local, radio.BroadcastThird)
+		b.local.thirdContention.readSurvey(b.local, b.local.thirdBroadcast)
 	}
 	if b.third.isUsable && !b.hasThirdRadio() {
 		b.abandonThird()
@@ -68,13 +70,13 @@ func (b *burstTransport) readSurveys() {
 func (b *burstTransport) discoverThird() {
 	if now := b.local.now; !b.third.isUsable && b.hasThirdRadio() && now >= b.third.callTime {
 		b.third.callTime = now + thirdCallInterval
-		b.sendBarePacketTo(radio.BroadcastThird, flagAckNow, laneThirdVoice)
+		b.sendBarePacketTo(b.local.thirdBroadcast, flagAckNow, laneThirdVoice)
 	}
 }
 
 func (b *burstTransport) updateThirdMargin() {
 	busyExcess := b.local.thirdContention.busyShare - b.radio.contention.busyShare
-	marginDB := cmp.Or(b.meter.signalDBm, evenSignalDBm) - evenSignalDBm - decibelsPerBusyShare*busyExcess
+	marginDB := cmp.Or(b.meter.signalDBm, evenSignalDBm) - evenSignalDBm - decibelsPerBusyShare*busyExcess + b.local.getAccessPathBonusDB()
 	b.third.marginDB = marginDB + math.Copysign(hysteresisDB, b.third.marginDB)
 }
 

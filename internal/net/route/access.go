@@ -114,6 +114,7 @@ func (a *accessControl) readBeacon(reader *wire.Reader, n *neighbor, now time.Du
 	case reader.Err() != nil:
 	case a.server != nil:
 		a.server.HandleAdvertisement(&a.advertisement)
+		n.link.SetAccessPath(a.server.HasPathTo(&a.advertisement.Cell))
 	case a.roamer != nil:
 		a.roamer.HandleAdvertisement(&a.advertisement, n.reachableCount)
 		a.neighbors.layer.SetCellBusyShare(float64(a.advertisement.BusyPercent) / 100)

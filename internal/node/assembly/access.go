@@ -32,7 +32,8 @@ func newAccessRadio(self mesh.NodeID, devices []radio.Device, tuning WiFiTuning)
 	}
 	accessRadio := &access.Radio{
 		Device: devices[index], Channels: devices[index].ListChannels(), GetSettings: overrides.getAccessSettings,
-		IsMonitoring: self.IsDrone() && !tuning.DisableOverhearing,
+		IsMonitoring:  self.IsDrone() && !tuning.DisableOverhearing,
+		HasDronePaths: !slices.ContainsFunc(devices, func(device radio.Device) bool { return device.GetRole() == radio.RoleThird }),
 	}
 	if overrides.Channel != 0 {
 		accessRadio.Channels = slices.DeleteFunc(accessRadio.Channels, func(channel radio.ChannelInfo) bool { return channel.Number != overrides.Channel })

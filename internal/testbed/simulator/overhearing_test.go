@@ -77,10 +77,10 @@ func TestStandbyComputesTheResultFromAnOverheardInput(t *testing.T) {
 	require.Nil(t, submitted.GetOutcome())
 	require.Positive(t, f.GetCounters()["transfer_overheard_chunks"])
 	f.Kill(anchor)
-	before := f.GetCounters()["job_attempts_abandoned"]
+	f.isOffline[sender] = true // so that it cannot upload the input again
+	f.waitUntil(10*time.Second, "execution", func() bool { return countCompletions(submitted) > 0 })
 	f.finish()
 	f.requireOutcome(submitted, job.Succeeded)
-	require.Equal(t, before, f.GetCounters()["job_attempts_abandoned"], "the handheld uploaded the input again")
 }
 
 func TestJobOutlivesTheCrashOfEitherDroneDuringAnOverheardUpload(t *testing.T) {
@@ -114,4 +114,47 @@ func TestHandheldsFollowTheirDronesAcrossTheChannelMap(t *testing.T) {
 	after := f.GetCounters()
 	assert.GreaterOrEqual(t, after["access_channel_changes"]-before["access_channel_changes"], uint64(5))
 	assert.Equal(t, before["access_drones_lost"], after["access_drones_lost"])
+}
+
+func TestCopiesTakeTheAccessChannelAndFallBackToTheMesh(t *testing.T) {
+	t.Parallel()
+	f := newRegionFixture(t, "")
+	var receivedBytes [radio.RoleCount]int
+	isPathBlocked := false
+	f.FilterPacket = func(receiver mesh.NodeID, packet radio.Packet) bool {
+		if packet.Overheard != 0 || !receiver.IsDrone() || !mesh.NodeID(packet.Source).IsDrone() {
+			return packet.Overheard == 0
+		}
+		receivedBytes[packet.Role] += len(packet.Data)
+		return !isPathBlocked || packet.Role != radio.RoleAccess
+	}
+	runJobs := func() {
+		clear(receivedBytes[:])
+		for range 5 {
+			submitted := f.SubmitJob(sender, overheardInputBytes, standardDeadline, false)
+			f.Run(time.Second)
+			f.requireOutcome(submitted, job.Succeeded)
+		}
+	}
+	runJobs()
+	assert.Greater(t, receivedBytes[radio.RoleAccess], 5*overheardInputBytes)
+	assert.Less(t, receivedBytes[radio.RoleMesh], overheardInputBytes)
+	isPathBlocked = true
+	runJobs()
+	assert.Greater(t, receivedBytes[radio.RoleMesh], 5*overheardInputBytes)
+
+	// The restarted drones answer the packets of their old sessions with solicitations, and those start no session on the access radio.
+	isPathBlocked = false
+	f.Run(2 * time.Second)
+	submitted := f.SubmitJob(sender, overheardInputBytes, 20*time.Second, true)
+	for _, drone := range f.drones {
+		if drone.id != f.findDroneOf(sender) {
+			f.Kill(drone.id)
+			f.Restart(scenario.DiskSame, drone.id)
+		}
+	}
+	f.waitUntil(10*time.Second, "result", func() bool { return submitted.GetOutcome() != nil })
+	isPathBlocked = true
+	runJobs()
+	f.finish()
 }
