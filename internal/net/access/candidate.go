@@ -70,12 +70,12 @@ type candidate struct {
 	address        radio.Address // 0 until it is heard
 	reachableCount int           // of drones; 0 if unknown
 
-	backoffDB float64 // of its latest advertised power, below the limit of this handheld
-
 	// The averages of the uplink's SNR, as its beacons show it, and of the amount by which that was below the prediction.
-	snrDB, excessLossDB    float64
-	isHeard, hasExcessLoss bool
-	heardTime              time.Duration
+	snrDB, excessLossDB     float64
+	isHeard, hasExcessLoss  bool
+	heardTime, measuredTime time.Duration // of the latest beacon, and of the latest whose power is known
+	measuredCount           int           // of those, since the latest gap of predictionHorizon
+	beaconSNRDB             float64       // of the latest beacon
 
 	failureCount int
 	retryTime    time.Duration
@@ -90,7 +90,7 @@ type candidateTable struct {
 	random     *rand.Rand
 	getMotion  func() *predict.Motion
 	candidates []*candidate
-	// commonLossDB is the excess loss toward all drones, such as that of a ruin or of their reduced power.
+	// commonLossDB is the excess loss toward all drones, such as that of a ruin.
 	commonLossDB    float64
 	lossSampleCount int
 	// connectedTime is when the present drone was last not on an island.
@@ -129,21 +129,36 @@ func (t *candidateTable) recordCell(cell *Cell, reachableCount int, now time.Dur
 	}
 }
 
-func (t *candidateTable) recordSignal(c *candidate, signalDBm float64, now time.Duration) {
-	snrDB, weight := signalDBm+c.backoffDB-getNoiseDBm(c.channel), signalWeight
-	if !c.isHeard || now-c.heardTime > predictionHorizon {
-		weight, c.hasExcessLoss = 1, false
+// recordBeacon takes the signal of a beacon, whose power only its advertisement reveals. Without that, it gives a lower bound.
+func (c *candidate) recordBeacon(signalDBm float64, now time.Duration) {
+	if now-c.measuredTime > predictionHorizon {
+		c.measuredCount = 0
+	}
+	c.beaconSNRDB = signalDBm - getNoiseDBm(c.channel)
+	if c.measuredCount == 0 {
+		weight := signalWeight
+		if !c.isHeard || now-c.heardTime > predictionHorizon {
+			weight = 1
+		}
+		c.snrDB += weight * (c.beaconSNRDB - c.snrDB)
 	}
 	if c.wasSilent {
 		c.retryTime, c.wasSilent = now, false
 	}
-	c.snrDB, c.isHeard, c.heardTime = c.snrDB+weight*(snrDB-c.snrDB), true, now
+	c.isHeard, c.heardTime = true, now
+}
+
+// measureUplink takes the power of the beacon that c.recordBeacon has just received.
+func (t *candidateTable) measureUplink(c *candidate, channel *radio.ChannelInfo, powerDBm float64, now time.Duration) {
+	snrDB := c.beaconSNRDB + channel.MaxPowerDBm - powerDBm
+	c.measuredCount, c.measuredTime = c.measuredCount+1, now
+	c.snrDB += max(signalWeight, 1/float64(c.measuredCount)) * (snrDB - c.snrDB)
 	if own := t.getMotion(); own.Valid && c.Motion.Valid {
-		lossDB := predictSNR(c.channel, getSeparation(own, &c.Motion, now)) - snrDB
+		lossDB := predictSNR(channel, getSeparation(own, &c.Motion, now)) - snrDB
 		t.lossSampleCount++
 		// At the limit of the range only the beacons with a favorable fade arrive, which would suggest a gain.
 		t.commonLossDB = max(t.commonLossDB+max(commonLossWeight, 1/float64(t.lossSampleCount))*(lossDB-t.commonLossDB), -1)
-		if !c.hasExcessLoss {
+		if !c.hasExcessLoss || c.measuredCount == 1 {
 			c.excessLossDB, c.hasExcessLoss = t.commonLossDB, true
 		}
 		c.excessLossDB += signalWeight * (lossDB - c.excessLossDB)
@@ -191,7 +206,7 @@ func (t *candidateTable) estimateSNR(c *candidate, now time.Duration) float64 {
 	switch {
 	case own.Valid && c.Motion.Valid:
 		lossDB := t.commonLossDB
-		if isMeasured && c.hasExcessLoss {
+		if c.hasExcessLoss && now-c.measuredTime < candidateLifetime {
 			lossDB = max(c.excessLossDB, lossDB-maxFadeGainDB)
 		}
 		return predictSNR(c.channel, getSeparation(own, &c.Motion, now+predictionHorizon)) - lossDB

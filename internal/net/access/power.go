@@ -113,7 +113,7 @@ func (s *Server) updateReach(now time.Duration) {
 // selectReach keeps the full power, because a quieter handheld loses more to other cells than it spares them.
 func (r *Roamer) selectReach(now time.Duration) reach {
 	selected := reach{coverageClass: getCoverageClass(getCoveredDistance(r.table.getMotion(), &r.selected.Motion, r.channel, r.selected.snrDB, now))}
-	if r.selected.isHeard {
+	if r.selected.measuredCount > 0 {
 		selected.rateMask = getRateMask(r.selected.snrDB+r.radio.getPowerDBm(r.channel, selected)-r.channel.MaxPowerDBm, now < r.fallbackEndTime)
 	}
 	return selected

@@ -109,7 +109,7 @@ func (r *Roamer) ObserveBeacon(drone mesh.NodeID, address radio.Address, signalD
 		if c == r.selected && r.state == stateJoining && r.channel.HasRadarDetection { // the drone is loud only now
 			r.solicitationTime = now
 		}
-		r.table.recordSignal(c, signalDBm, now)
+		c.recordBeacon(signalDBm, now)
 	}
 }
 
@@ -123,7 +123,9 @@ func (r *Roamer) HandleAdvertisement(advertisement *Advertisement, reachableCoun
 	if !r.IsSelected(advertisement.Drone) {
 		return
 	}
-	r.selected.backoffDB = r.channel.MaxPowerDBm - float64(advertisement.PowerDBm)
+	if r.selected.isHeard && r.selected.heardTime == now { // a beacon that comes as a unicast is older
+		r.table.measureUplink(r.selected, r.channel, float64(advertisement.PowerDBm), now)
+	}
 	r.setReach(r.selectReach(now))
 	if !r.table.isOnIsland(r.selected) {
 		r.table.connectedTime, r.scanIndex = now, -1
