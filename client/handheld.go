@@ -47,8 +47,9 @@ type Status struct {
 	// IsRecovering is set while the handheld asks the drones for outcomes that its disk may lack.
 	IsRecovering bool `json:"recovering"`
 	// IsRevoked is set once the mission has revoked the handheld, which then reaches nobody.
-	IsRevoked bool              `json:"revoked"`
-	Faults    map[string]string `json:"faults,omitempty"` // the description of each present fault, by name
+	IsRevoked   bool              `json:"revoked"`
+	Faults      map[string]string `json:"faults,omitempty"`      // the description of each present fault, by name
+	Limitations []string          `json:"limitations,omitempty"` // what the radio runs without
 }
 
 // StatusList is the body of the listing of a process's handhelds.

@@ -23,7 +23,7 @@ for architecture in "${architectures[@]}"; do
 	root="$staging_directory/$architecture"
 	install -D "$binary" "$root/usr/bin/swarmnet"
 	install -D -t "$root/usr/sbin" packaging/swarmnet-install
-	install -D -m 644 -t "$root/usr/lib/systemd/system" packaging/swarmnet@.service
+	install -D -m 644 -t "$root/usr/lib/systemd/system" packaging/swarmnet{,-radios}@.service
 	install -D -m 644 -t "$root/usr/lib/udev/rules.d" packaging/90-swarmnet.rules
 	install -D -m 644 -t "$root/etc/swarmnet" packaging/{drone,handheld}.yaml
 	install -D -m 644 -t "$root/usr/share/doc/swarmnet" docs/*.md
@@ -37,7 +37,7 @@ for architecture in "${architectures[@]}"; do
 		Maintainer: The swarmnet project
 		Installed-Size: $(du -sk --apparent-size "$root" | cut -f1)
 		Depends: passwd, iproute2
-		Recommends: ffmpeg
+		Recommends: ffmpeg, wireless-regdb
 		Suggests: gpsd
 		Section: net
 		Priority: optional

@@ -3,6 +3,8 @@ mission_directory: mission
 data_directory: /var/lib/swarmnet
 radio:
   access_interfaces: [wlan0] # reaches drones
+  # If the drones choose their channels, replace that key; see radios.md:
+  # wifi: {country: US, access: {interface: wlan0}}
 gpsd: 127.0.0.1:2947
 # A stationary device, such as a command post, has a position in place of gpsd:
 # position: {latitude: -6.16, longitude: 35.75}

@@ -4,3 +4,4 @@
 subnets:
   - {interface: wlan0, prefix: 172.20.0.0/16}
   - {interface: wlan1, prefix: 172.21.0.0/16}
+  - {interface: wlan2, prefix: 172.22.0.0/16}

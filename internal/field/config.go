@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/netip"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -21,6 +22,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/compute/video"
 	"github.com/vuhara/swarmnet/internal/field/autopilot"
 	"github.com/vuhara/swarmnet/internal/field/camera"
+	"github.com/vuhara/swarmnet/internal/field/wifi"
 	"github.com/vuhara/swarmnet/internal/net/radio"
 	"github.com/vuhara/swarmnet/internal/node/assembly"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
@@ -66,6 +68,39 @@ type RadioConfig struct {
 	SignalFile string `yaml:"signal_file"`
 	// SurveyFile replaces nl80211 as the source of the channels' busy times.
 	SurveyFile string `yaml:"survey_file"`
+	// WiFi names the radios that the node runs itself. It is nil if the operator runs all.
+	WiFi *wifi.Config `yaml:"wifi"`
+}
+
+func (c *RadioConfig) listInterfaces(role radio.Role) []string {
+	if own := c.WiFi.ListRadios()[role]; own != nil {
+		return []string{own.Interface}
+	}
+	return [radio.RoleCount][]string{radio.RoleAccess: c.AccessInterfaces, radio.RoleMesh: c.MeshInterfaces}[role]
+}
+
+// ListAllInterfaces returns the names of the node's radio interfaces.
+func (c *RadioConfig) ListAllInterfaces() []string {
+	return slices.Concat(c.listInterfaces(radio.RoleMesh), c.listInterfaces(radio.RoleAccess), c.listInterfaces(radio.RoleThird))
+}
+
+// completeWiFi sets the defaults of c.WiFi. Each role has either the node's own radio or those of the operator.
+func (c *RadioConfig) completeWiFi(isDrone bool) error {
+	if c.WiFi == nil {
+		return nil
+	}
+	for _, own := range c.WiFi.ListRadios() {
+		if own != nil && slices.Contains(slices.Concat(c.MeshInterfaces, c.AccessInterfaces), own.Interface) {
+			return fmt.Errorf("radio.wifi runs %s, so remove it from radio.mesh_interfaces and radio.access_interfaces", own.Interface)
+		}
+	}
+	switch {
+	case c.WiFi.Access != nil && len(c.AccessInterfaces)+len(c.AccessPeers) > 0:
+		return errors.New("radio.wifi.access excludes radio.access_interfaces and radio.access_peers")
+	case c.WiFi.Mesh != nil && len(c.MeshInterfaces)+len(c.MeshPeers) > 0:
+		return errors.New("radio.wifi.mesh excludes radio.mesh_interfaces and radio.mesh_peers")
+	}
+	return c.WiFi.Complete(isDrone)
 }
 
 // DroneConfig is the configuration file of a drone.
@@ -149,6 +184,16 @@ func newDefaultConfig() Config {
 	}
 }
 
+// LoadConfig reads and validates the configuration file of a drone or a handheld, and returns the keys that both have.
+func LoadConfig(path string, isDrone bool) (Config, error) {
+	if isDrone {
+		config, err := LoadDroneConfig(path)
+		return config.Config, err
+	}
+	config, err := LoadHandheldConfig(path)
+	return config.Config, err
+}
+
 // LoadDroneConfig reads and validates a drone's configuration file.
 func LoadDroneConfig(path string) (DroneConfig, error) {
 	c := DroneConfig{Config: newDefaultConfig(), Autopilot: AutopilotConfig{LowBatteryPercent: 25}}
@@ -170,8 +215,8 @@ func LoadDroneConfig(path string) (DroneConfig, error) {
 		err = c.CameraMount.Validate()
 	case c.Autopilot.PlanFile != "" && c.Autopilot.Endpoint == "":
 		err = errors.New("autopilot.plan_file needs autopilot.endpoint")
-	case len(c.Radio.MeshInterfaces)+len(c.Radio.MeshPeers) == 0:
-		err = errors.New("a drone needs radio.mesh_interfaces or radio.mesh_peers")
+	case len(c.Radio.listInterfaces(radio.RoleMesh))+len(c.Radio.MeshPeers) == 0:
+		err = errors.New("a drone needs radio.mesh_interfaces or radio.mesh_peers, or radio.wifi.mesh")
 	case c.Autopilot.LowBatteryPercent < 0 || c.Autopilot.LowBatteryPercent > 80:
 		err = fmt.Errorf("autopilot.low_battery_percent is %d, expected 0 to 80", c.Autopilot.LowBatteryPercent)
 	case c.Autopilot.SystemID < 0 || c.Autopilot.SystemID > 255:
@@ -186,7 +231,7 @@ func LoadDroneConfig(path string) (DroneConfig, error) {
 		_, err = autopilot.ParseEndpoint(c.Autopilot.Endpoint)
 	}
 	c.API.TokenFile = cmp.Or(c.API.TokenFile, filepath.Join(c.DataDirectory, defaultTokenFile))
-	return c, wrapConfigError(path, cmp.Or(err, executor.ValidateCommands(c.JobKinds), validateListenAddresses("api.address", c.API.Address, "monitor", c.Monitor)))
+	return c, wrapConfigError(path, cmp.Or(c.Radio.completeWiFi(true), err, executor.ValidateCommands(c.JobKinds), validateListenAddresses("api.address", c.API.Address, "monitor", c.Monitor)))
 }
 
 // LoadHandheldConfig reads and validates a handheld's configuration file.
@@ -200,8 +245,8 @@ func LoadHandheldConfig(path string) (HandheldConfig, error) {
 	resolvePaths(path, &c.API.TokenFile)
 	c.API.TokenFile = cmp.Or(c.API.TokenFile, filepath.Join(c.DataDirectory, defaultTokenFile))
 	switch {
-	case len(c.Radio.AccessInterfaces)+len(c.Radio.AccessPeers) == 0:
-		err = errors.New("a handheld needs radio.access_interfaces or radio.access_peers")
+	case len(c.Radio.listInterfaces(radio.RoleAccess))+len(c.Radio.AccessPeers) == 0:
+		err = errors.New("a handheld needs radio.access_interfaces or radio.access_peers, or radio.wifi.access")
 	case len(c.Radio.MeshInterfaces)+len(c.Radio.MeshPeers) > 0:
 		err = errors.New("radio.mesh_interfaces and radio.mesh_peers are for drones only")
 	case c.Cores != nil && (*c.Cores < 0 || *c.Cores > job.MaxCoreCount):
@@ -209,7 +254,7 @@ func LoadHandheldConfig(path string) (HandheldConfig, error) {
 	case c.GPSD != "" && c.Position != nil:
 		err = errors.New("position and gpsd exclude each other")
 	}
-	return c, wrapConfigError(path, cmp.Or(err, validateListenAddresses("api.address", c.API.Address, "tak.address", c.TAK.Address)))
+	return c, wrapConfigError(path, cmp.Or(c.Radio.completeWiFi(false), err, validateListenAddresses("api.address", c.API.Address, "tak.address", c.TAK.Address)))
 }
 
 // validateListenAddresses checks the values of the two keys of a device that each name a TCP server.
@@ -242,6 +287,9 @@ func decodeFile(path string, target any, common *Config) error {
 		return err
 	}
 	resolvePaths(path, &common.MissionDirectory, &common.DataDirectory, &common.Radio.SignalFile, &common.Radio.SurveyFile)
+	if common.Radio.WiFi != nil {
+		resolvePaths(path, &common.Radio.WiFi.Socket)
+	}
 	return wrapConfigError(path, cmp.Or(common.validate(), common.Tuning.Validate(), common.Tuning.ValidateForField()))
 }
 

@@ -147,7 +147,7 @@ func (s *droneSupervisor) abandonHandOver() {
 func (s *droneSupervisor) getSample(ctx context.Context) (sample mesh.Sample, err error) {
 	err = s.loop.Call(ctx, func() {
 		snapshot := s.node.GetSnapshot()
-		sample = mesh.Sample{Counters: maps.Clone(s.environment.Counters), Faults: maps.Clone(s.environment.Faults), Gauges: map[string]float64{
+		sample = mesh.Sample{Counters: maps.Clone(s.environment.Counters), Faults: maps.Clone(s.environment.Faults), Limitations: s.environment.Limitations, Gauges: map[string]float64{
 			"neighbor_drones":    float64(snapshot.NeighborCount),
 			"neighbor_handhelds": float64(len(s.node.Router.GetHandheldLinks())),
 			"copies":             float64(snapshot.CopyCount),

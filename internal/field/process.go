@@ -31,6 +31,7 @@ type process struct {
 	store       *store.Engine
 	backups     backupSource
 	radio       radio.Radio
+	devices     []radio.Device
 
 	isolationErr        error // why other programs cannot be kept from the keys
 	loggedBulletinCount int
@@ -96,7 +97,7 @@ func (p *process) openResources(config Config, isDrone bool, logger *slog.Logger
 
 func (p *process) newStackConfig(config Config, navigator geo.Navigator) assembly.Config {
 	return assembly.Config{
-		Environment: p.environment, Keyring: p.keyring, Radio: p.radio, Limits: config.Radio.Limits,
+		Environment: p.environment, Keyring: p.keyring, Radio: p.radio, Devices: p.devices, Limits: config.Radio.Limits,
 		Navigator: navigator, Store: p.store, Tuning: config.Tuning,
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"slices"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/net/radio"
@@ -29,13 +28,17 @@ type signalRadio struct {
 
 func (r *signalRadio) Poll(receive func(radio.Packet)) {
 	r.Radio.Poll(func(packet radio.Packet) {
-		if len(r.levels) > 0 {
-			source := udp.DecodeRadioAddress(packet.Source).Addr()
-			packet.SignalDBm, packet.HasSignal = r.levels[source]
-			delete(r.levels, source)
-		}
+		r.takeLevel(&packet)
 		receive(packet)
 	})
+}
+
+func (r *signalRadio) takeLevel(packet *radio.Packet) {
+	if len(r.levels) > 0 {
+		source := udp.DecodeRadioAddress(packet.Source).Addr()
+		packet.SignalDBm, packet.HasSignal = r.levels[source]
+		delete(r.levels, source)
+	}
 }
 
 func (p *process) openRadio(config RadioConfig) error {
@@ -56,19 +59,25 @@ func (p *process) openRadio(config RadioConfig) error {
 	})
 	// An interface may get its address after this process has started, or lose it.
 	p.startPolling("interface", interfacePollInterval, func() error {
-		mesh, meshErr := listBroadcastAddresses(config.MeshInterfaces, config.Listen.Port())
-		access, accessErr := listBroadcastAddresses(config.AccessInterfaces, config.Listen.Port())
-		subnets := listSubnets(slices.Concat(config.MeshInterfaces, config.AccessInterfaces))
+		mesh, meshErr := listBroadcastAddresses(config.listInterfaces(radio.RoleMesh), config.Listen.Port())
+		access, accessErr := listBroadcastAddresses(config.listInterfaces(radio.RoleAccess), config.Listen.Port())
+		third, thirdErr := listBroadcastAddresses(config.listInterfaces(radio.RoleThird), config.Listen.Port())
+		subnets := listSubnets(config.ListAllInterfaces())
 		p.loop.Post(func() {
-			r.MeshBroadcast, r.AccessBroadcast, r.subnets = mesh, access, subnets
+			r.MeshBroadcast, r.AccessBroadcast, r.ThirdBroadcast, r.subnets = mesh, access, third, subnets
 		})
-		return errors.Join(meshErr, accessErr)
+		return errors.Join(meshErr, accessErr, thirdErr)
 	})
 	p.startSurveys(&r.surveyor, config)
+	if config.WiFi != nil {
+		if err := p.openWiFi(config, r); err != nil {
+			return err
+		}
+	}
 
 	readLevels := (&signalFile{path: config.SignalFile}).readLevels
 	if config.SignalFile == "" {
-		stations, err := openStationReader(slices.Concat(config.MeshInterfaces, config.AccessInterfaces))
+		stations, err := openStationReader(config.ListAllInterfaces())
 		if err != nil {
 			p.logger.Info("no signal levels from nl80211; link prediction uses loss and geometry", "cause", err.Error())
 			return nil

@@ -30,24 +30,33 @@ type surveyor struct {
 
 // SurveyChannel implements radio.Surveyor. It returns the latest reading and requests the next.
 func (s *surveyor) SurveyChannel(destination radio.Address) mesh.Channel {
+	return s.surveyInterface(s.findInterface(destination))
+}
+
+func (s *surveyor) surveyInterface(name string) mesh.Channel {
 	select {
 	case s.requests <- struct{}{}:
 	default:
 	}
+	return s.surveys[name]
+}
+
+// findInterface returns the name of the interface whose subnet holds destination, or "".
+func (s *surveyor) findInterface(destination radio.Address) string {
 	ip := udp.DecodeRadioAddress(destination).Addr().AsSlice()
-	for name, channel := range s.surveys {
-		for _, address := range s.subnets[name] {
+	for name, addresses := range s.subnets {
+		for _, address := range addresses {
 			if subnet, isSubnet := address.(*net.IPNet); isSubnet && subnet.Contains(ip) {
-				return channel
+				return name
 			}
 		}
 	}
-	return mesh.Channel{}
+	return ""
 }
 
 // startSurveys serves the requests of s from config.SurveyFile, or else from nl80211.
 func (p *process) startSurveys(s *surveyor, config RadioConfig) {
-	names := slices.Concat(config.MeshInterfaces, config.AccessInterfaces)
+	names := config.ListAllInterfaces()
 	readSurveys := func() (channelSurveys, error) { return readSurveyFile(config.SurveyFile) }
 	if config.SurveyFile == "" {
 		client, err := wifi.New()

@@ -55,6 +55,7 @@ type Status struct {
 	InboxReadCursor  uint64 // the user has acknowledged every entry up to it
 	IsRecovering     bool
 	Faults           map[string]string
+	Limitations      []string
 }
 
 func newHandheld(service *Service, member Member) *Handheld {
@@ -136,6 +137,7 @@ func (u User) getStatus() Status {
 		Contact:          u.GetContact(),
 		Faults:           maps.Clone(h.member.Environment.Faults),
 		ScanCoreCount:    h.service.config.LocalScanners.getCoreCount(),
+		Limitations:      h.member.Environment.Limitations,
 		OpenJobCount:     h.member.Jobs.GetOpenCount(),
 		OpenMessageCount: h.member.Messages.GetOpenCount(),
 	}

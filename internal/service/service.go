@@ -302,6 +302,7 @@ func (s *Service) GetSample(ctx context.Context) (mesh.Sample, error) {
 		sample.Faults = map[string]string{}
 		for _, handheld := range s.handhelds {
 			maps.Copy(sample.Faults, handheld.member.Environment.Faults)
+			sample.Limitations = append(sample.Limitations, handheld.member.Environment.Limitations...)
 		}
 		if coveredCount == 0 {
 			sample.NotReady = "no handheld of this process has a link to a drone"

@@ -34,6 +34,8 @@ type Environment struct {
 	Processor *ProcessorLoad
 	// Faults maps the name of each present fault of the node, such as "autopilot", to its description.
 	Faults map[string]string
+	// Limitations says what the node's radios run without. They cost speed, and are no faults. The slice is replaced, never modified.
+	Limitations []string
 	// JobShedShare is the share of job offers that this drone asks handhelds not to send, because it would refuse them.
 	JobShedShare float64
 

@@ -70,8 +70,7 @@ func (e exporter) exportDevice(device identity.Device, directory string) error {
 	}
 	var commands []byte
 	for _, s := range e.subnets {
-		if !slices.Contains(config.Radio.MeshInterfaces, s.Interface) && !slices.Contains(config.Radio.AccessInterfaces, s.Interface) &&
-			!strings.Contains(template.text, s.getPlaceholder()) {
+		if !slices.Contains(config.Radio.ListAllInterfaces(), s.Interface) && !strings.Contains(template.text, s.getPlaceholder()) {
 			continue
 		}
 		if s.getHostCount() < e.addressCount {
@@ -105,10 +104,5 @@ func writeConfig(id mesh.NodeID, directory, text string) (field.Config, error) {
 	if err := secretfile.Write(path, []byte(text)); err != nil { // a camera's URL may have a password
 		return field.Config{}, err
 	}
-	if id.IsDrone() {
-		config, err := field.LoadDroneConfig(path)
-		return config.Config, err
-	}
-	config, err := field.LoadHandheldConfig(path)
-	return config.Config, err
+	return field.LoadConfig(path, id.IsDrone())
 }

@@ -768,6 +768,7 @@ components:
             recovering: {type: boolean, description: The handheld asks the drones for outcomes that its disk may lack.}
             revoked: {type: boolean, description: "The mission has revoked the handheld, which reaches nobody."}
             faults: {type: object, additionalProperties: {type: string}, description: "The description of each present fault, by name."}
+            limitations: {type: array, items: {type: string}, description: "What the radio's driver lacks. The handheld runs without it."}
     PairingRequest:
       type: object
       required: [callsign]

@@ -172,6 +172,9 @@ func formatOverview(current overview) string {
 	for _, name := range slices.Sorted(maps.Keys(current.Faults)) {
 		lines = append(lines, "Fault "+name+": "+current.Faults[name])
 	}
+	for _, limitation := range current.Limitations {
+		lines = append(lines, "Limitation: "+limitation)
+	}
 	text := formatBlock(fmt.Sprintf("%s (%s), team %s, at %s", current.Callsign, current.Address, cmp.Or(current.Team, "none"), formatPosition(current.Position)), lines)
 	if len(current.Jobs) == 0 {
 		return text

@@ -42,6 +42,8 @@ type Health struct {
 	Status string            `json:"status"` // "ok", "faulty", "not_ready" or "unresponsive"
 	Detail string            `json:"detail,omitempty"`
 	Faults map[string]string `json:"faults,omitempty"`
+	// Limitations does not affect Status.
+	Limitations []string `json:"limitations,omitempty"`
 }
 
 // NewHandler serves GET /metrics and GET /healthz. The metrics include those of extraCollectors.
@@ -57,12 +59,16 @@ func NewHandler(source Source, extraCollectors ...prometheus.Collector) http.Han
 
 func (s Source) serveHealth(writer http.ResponseWriter, request *http.Request) {
 	health, status := Health{Status: "ok"}, http.StatusOK
-	if sample, err := s.getSample(request.Context()); err != nil {
+	sample, err := s.getSample(request.Context())
+	if err != nil {
 		health, status = Health{Status: "unresponsive", Detail: "the event loop did not answer: " + err.Error()}, http.StatusServiceUnavailable
 	} else if sample.NotReady != "" {
-		health, status = Health{"not_ready", sample.NotReady, sample.Faults}, http.StatusServiceUnavailable
+		health, status = Health{Status: "not_ready", Detail: sample.NotReady, Faults: sample.Faults}, http.StatusServiceUnavailable
 	} else if len(sample.Faults) > 0 {
-		health, status = Health{"faulty", strings.Join(slices.Sorted(maps.Keys(sample.Faults)), ", "), sample.Faults}, http.StatusServiceUnavailable
+		health, status = Health{Status: "faulty", Detail: strings.Join(slices.Sorted(maps.Keys(sample.Faults)), ", "), Faults: sample.Faults}, http.StatusServiceUnavailable
+	}
+	if err == nil {
+		health.Limitations = sample.Limitations
 	}
 	writer.Header().Set("Content-Type", "application/json")
 	writer.WriteHeader(status)

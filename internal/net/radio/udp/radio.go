@@ -14,8 +14,8 @@ var typesOfService = [radio.CategoryCount]byte{radio.CategoryBackground: 1 << 5,
 // Radio is an unshaped radio.Radio on an IPv4 socket, for real networks. It has no signal level.
 // Send only queues: call Flush after each tick.
 type Radio struct {
-	// MeshBroadcast and AccessBroadcast list the subnet addresses of the two broadcasts.
-	MeshBroadcast, AccessBroadcast []netip.AddrPort
+	// These list the subnet addresses of the three broadcasts.
+	MeshBroadcast, AccessBroadcast, ThirdBroadcast []netip.AddrPort
 
 	socket *Socket
 	buffer []byte
@@ -31,6 +31,12 @@ type Radio struct {
 
 // NewRadio returns a radio on socket, which the caller closes.
 func NewRadio(socket *Socket) *Radio { return &Radio{socket: socket} }
+
+// EncodeRadioAddress returns the radio address of an IPv4 UDP address.
+func EncodeRadioAddress(address netip.AddrPort) radio.Address {
+	ip := address.Addr().As4()
+	return radio.Address(binary.BigEndian.Uint32(ip[:]))<<16 | radio.Address(address.Port())
+}
 
 // DecodeRadioAddress returns the UDP address of a Radio's packet source.
 func DecodeRadioAddress(address radio.Address) netip.AddrPort {
@@ -55,6 +61,8 @@ func (r *Radio) Send(destination radio.Address, data []byte, marking radio.Marki
 		r.sendBroadcast(r.MeshBroadcast, r.meshPeers, data)
 	case destination == radio.BroadcastAccess:
 		r.sendBroadcast(r.AccessBroadcast, r.accessPeers, data)
+	case destination == radio.BroadcastThird:
+		r.sendBroadcast(r.ThirdBroadcast, nil, data)
 	case address == run.destination && len(data) <= run.segmentBytes && len(run.data)%run.segmentBytes == 0:
 		run.data = r.buffer[len(r.buffer)-len(run.data)-len(data):]
 	default:
@@ -84,8 +92,7 @@ func (r *Radio) Poll(receive func(radio.Packet)) {
 			if listed := r.peers[source]; listed != nil {
 				listed.heardTime = now
 			}
-			ip := source.Addr().As4()
-			receive(radio.Packet{Source: radio.Address(binary.BigEndian.Uint32(ip[:]))<<16 | radio.Address(source.Port()), Data: datagram})
+			receive(radio.Packet{Source: EncodeRadioAddress(source), Data: datagram})
 		}
 	})
 }
