@@ -107,7 +107,7 @@ func (r RadioConfig) listAllowedChannels(role radio.Role, rules []rule) (numbers
 		if number == lastLowChannel {
 			r.WidthMHz = narrowWidthMHz
 		}
-		if _, err := r.resolveChannel(role, number, rules); err == nil {
+		if _, err := r.resolveChannel(role, number, rules); err == nil && getFrequencyMHz(number) != 0 {
 			numbers = append(numbers, number)
 		}
 	}
