@@ -1,7 +1,7 @@
 # Runs in the guest. It follows docs/deployment.md and docs/radios.md with four drones and four handhelds, each in its own
 # network namespace and without root. The timeouts only end a hung test: the emulation is too slow for any limit on latency.
 set -eEuo pipefail
-trap 'echo "== Failed in line $LINENO"; cat last-output; for node in $nodes; do echo "-- $node"; tail -n 8 $node.log $node-radios.log; done' ERR
+trap 'echo "== Failed in line $LINENO"; cat last-output; for node in $nodes; do echo "-- $node"; tail -qn 4 $node.log $node-radios.log; done' ERR
 drones="d0 d1 d2 d3" handhelds="h0 h1 h2 h3"
 nodes="$drones $handhelds"
 declare -A phys process_ids radio_process_ids
@@ -15,11 +15,23 @@ get_channel() { run_on "$1" iw dev "$2" info | awk '$1 == "channel" { print $2 }
 has_output() { "${@:2}" >matched-output 2>&1 || true; cat matched-output; grep -qE "$1" matched-output; }
 get_health() { run_on "$1" curl -s 127.0.0.1:9464/healthz; }
 get_drone() { run_on "$1" swarmnet status --json | grep -oE '"drones":\["d[0-9]+"\]' | head -n 1 | grep -oE 'd[0-9]+'; }
-has_other_drone() { local drone; drone=$(get_drone "$1") && [[ $drone != "$2" ]]; }
 has_peer() { has_output ESTAB run_on "$1" iw dev "$2" station dump; }
 
+are_pairs_on_two_channels() {
+	local channels
+	read -ra channels < <(for node in $drones; do get_channel "$node" wlan0; done | xargs)
+	echo "access channels: ${channels[*]}"
+	((${#channels[@]} == 4 && channels[0] == channels[1] && channels[2] == channels[3] && channels[0] != channels[2]))
+}
+
+# has_overheard_scan submits a new job, and checks whether a standby has overheard a part of any.
+has_overheard_scan() {
+	run_on h1 swarmnet submit --allow-late --idempotency-key "scan-$SECONDS" person-60px.jpg
+	for node in $drones; do run_on "$node" curl -s 127.0.0.1:9464/metrics; done | grep -E '^swarmnet_transfer_overheard_chunks_total [1-9]'
+}
+
 wait_until() {
-	local deadline=$((SECONDS + ${TIMEOUT_S:-100}))
+	local deadline=$((SECONDS + 300))
 	until "$@" >last-output 2>&1; do
 		((SECONDS < deadline)) || return 1
 		sleep 1
@@ -66,7 +78,7 @@ write_templates() {
 		  wifi:
 		    country: $1
 		    socket: radios.sock
-		    access: {interface: wlan0, channels: [1, 6]}
+		    access: {interface: wlan0}
 		    mesh: {interface: wlan1, channels: [$2]}
 		    third: {interface: wlan2, channels: [100]}
 	END
@@ -74,9 +86,10 @@ write_templates() {
 		mission_directory: .
 		position: {latitude: -6.161, longitude: 35.75\$INDEX}
 		radio:
-		  wifi: {country: $1, socket: radios.sock, access: {interface: wlan0, channels: [1, 6]}}
+		  wifi: {country: $1, socket: radios.sock, access: {interface: wlan0}}
 	END
 	swarmnet export >last-output
+	sed -i 's/longitude: 35.75/longitude: 35.768/' export/d[23]/drone.yaml # 2 km to the east
 	chown -R 999:999 export
 }
 
@@ -95,14 +108,15 @@ for node in $drones; do wait_until has_output '"status":"ok".*wlan1: no channel 
 cat last-output
 has_output 'channel 149 .*width: 80 MHz' run_on d0 iw dev wlan1 info
 has_output 'txpower 24.00 dBm' run_on d0 iw dev wlan1 info >last-output
-[[ $(for node in $drones; do get_channel "$node" wlan0; done | sort -u | xargs) == "1 6" ]]
+wait_until are_pairs_on_two_channels
 exchange_text h1 h2 "the first text"
 has_output 'Limitation: wlan0: no channel survey' run_on h1 swarmnet status
 
 print_step "Scan an image, and raise a mayday"
-wait_until has_output '"label":"person"' run_on h1 swarmnet submit --json --allow-late --idempotency-key scan person-60px.jpg
-wait_until run_on h3 swarmnet send --idempotency-key mayday --mayday "trapped"
-wait_until has_output trapped run_on h0 swarmnet inbox
+wait_until has_output '"verdict":"people_found"' run_on h1 swarmnet submit --json --allow-late --idempotency-key scan person-60px.jpg
+wait_until has_overheard_scan
+wait_until run_on h0 swarmnet send --idempotency-key mayday --mayday "trapped"
+wait_until has_output trapped run_on h3 swarmnet inbox
 
 print_step "Reset a drone's mesh interface, while its radio process restarts"
 kill -KILL "${radio_process_ids[d0]}"
@@ -133,6 +147,6 @@ for node in $drones; do
 	fi
 done
 exchange_text h1 h2 "after the handover"
-wait_until has_output "channel $((7 - lost_channel)) " run_on h1 iw dev wlan0 info
-wait_until has_output '"label":"person"' run_on h1 swarmnet submit --json --allow-late --idempotency-key second-scan person-60px.jpg
+[[ $(get_channel h1 wlan0) != "$lost_channel" ]]
+wait_until has_output '"verdict":"people_found"' run_on h1 swarmnet submit --json --allow-late --idempotency-key second-scan person-60px.jpg
 print_step Passed
