@@ -170,6 +170,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [The baseline on Wi-Fi](wifi-baseline.md)
 - [From one job a second to a hundred on Wi-Fi](wifi-capacity.md)
 - [Where the time goes](time-budget.md)
+- [Field mode runs Linux's Wi-Fi](field-radios.md)
 - [`wifi.yaml` on real processes](wifi-on-many-machines.md)
 - [Review of the Wi-Fi model](wifi-model-review.md)
 - [Radios that share the air](shared-air.md)

@@ -42,11 +42,13 @@ start_radios() {
 	GOMAXPROCS=1 ip netns exec "$1" "${as_user[@]}" --inh-caps=+net_admin,+net_raw --ambient-caps=+net_admin,+net_raw \
 		swarmnet radios "$(get_role "$1")" --config "export/$1/$(get_role "$1").yaml" 2>>"$1-radios.log" &
 	radio_process_ids[$1]=$!
+	disown
 }
 
 start_node() {
 	GOMAXPROCS=1 SWARMNET_PROFILE=/run/job/export/$1/profile.json ip netns exec "$1" "${as_user[@]}" swarmnet "$(get_role "$1")" --config "export/$1/$(get_role "$1").yaml" 2>>"$1.log" &
 	process_ids[$1]=$!
+	disown
 }
 
 exchange_text() {
@@ -131,8 +133,12 @@ ip -n h2 link set wlan0 down
 ip -n h2 link set wlan0 up
 exchange_text h2 h1 "after the reset"
 
-print_step "The third radios join after their check for radar, and leave at a radar"
+print_step "The third radios join after their check for radar, and leave at a radar or without their process"
 wait_until has_peer d1 wlan2
+wait_until has_peer d2 wlan2
+kill -KILL "${radio_process_ids[d2]}"
+wait_until has_output 'state (DOWN|DORMANT)' ip -n d2 link show wlan2
+start_radios d2
 echo 1 >"/sys/kernel/debug/ieee80211/${phys[d1/wlan2]}/hwsim/dfs_simulate_radar"
 wait_until has_output 'state (DOWN|DORMANT)' ip -n d1 link show wlan2
 exchange_text h1 h3 "after the radar"

@@ -178,7 +178,7 @@ func (c *controller) joinChannel(interfaceIndex int, settings radio.Settings, ch
 	if err := c.applyParameters(interfaceIndex, settings, true); err != nil { // the first beacon must already keep the limit
 		return err
 	}
-	err := c.kernel.joinMesh(interfaceIndex, settings, c.beaconIntervalTU)
+	err := c.kernel.joinMesh(interfaceIndex, settings, c.beaconIntervalTU, channel.HasRadarDetection)
 	if channel.HasRadarDetection && errors.Is(err, unix.EINVAL) {
 		err = c.kernel.runCommand(unix.NL80211_CMD_RADAR_DETECT, interfaceIndex, func(e *encoder) { encodeChannel(e, settings) })
 		switch {

@@ -148,14 +148,16 @@ func encodeNested(e *encoder, attribute uint16, encode func(*encoder)) {
 }
 
 // joinMesh starts a mesh point that relays nothing, because a relayed packet makes a distant node look like a neighbor.
-func (k *kernel) joinMesh(interfaceIndex int, settings radio.Settings, beaconIntervalTU uint32) error {
+func (k *kernel) joinMesh(interfaceIndex int, settings radio.Settings, beaconIntervalTU uint32, hasRadarDetection bool) error {
 	return k.runCommand(unix.NL80211_CMD_JOIN_MESH, interfaceIndex, func(e *encoder) {
 		e.Bytes(unix.NL80211_ATTR_MESH_ID, []byte(meshID))
 		encodeChannel(e, settings)
 		e.Uint32(unix.NL80211_ATTR_BEACON_INTERVAL, beaconIntervalTU)
 		e.Bytes(unix.NL80211_ATTR_BSS_BASIC_RATES, []byte{basicRate})
 		e.Uint32(unix.NL80211_ATTR_MCAST_RATE, 5*basicRate)
-		e.Flag(unix.NL80211_ATTR_HANDLE_DFS, true)
+		// Only this process reacts to a radar, so the kernel must end the mesh point when the process ends.
+		e.Flag(unix.NL80211_ATTR_HANDLE_DFS, hasRadarDetection)
+		e.Flag(unix.NL80211_ATTR_SOCKET_OWNER, hasRadarDetection)
 		encodeNested(e, unix.NL80211_ATTR_MESH_CONFIG, func(e *encoder) {
 			e.Uint8(unix.NL80211_MESHCONF_FORWARDING, 0)
 			e.Uint8(unix.NL80211_MESHCONF_NOLEARN, 1)
