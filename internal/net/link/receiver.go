@@ -186,9 +186,9 @@ func (r *receiver) removePartial(index int) {
 	r.partials = slices.Delete(r.partials, index, index+1)
 }
 
-// expirePartials drops the datagrams whose sender abandoned them at a break.
+// expirePartials drops the datagrams whose sender abandoned them at a break. While a segment is missing, it may complete one.
 func (r *receiver) expirePartials(now time.Duration) {
-	for len(r.partials) > 0 && now-r.partials[0].heardTime > reassemblyTimeout {
+	for r.next == r.end && len(r.partials) > 0 && now-r.partials[0].heardTime > reassemblyTimeout {
 		r.removePartial(0)
 	}
 }
