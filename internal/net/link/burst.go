@@ -12,17 +12,13 @@ import (
 // a frame is worth its cost, and then hands the radio all of them. See journal/burst-transport.md.
 const (
 	// The bytes in flight. A window of bulk fills two of the largest frames, so that one is sent while the other is acknowledged.
-	bulkWindowBytes, batchWindowBytes, urgentWindowBytes = 160 << 10, 96 << 10, 160 << 10
-	// collapsedWindowBytes replaces batchWindowBytes while the channel has collapsed.
+	bulkWindowBytes, urgentWindowBytes, fullBatchesPerWindow = 160 << 10, 160 << 10, 8
+	// collapsedWindowBytes replaces the window of batches while the channel has collapsed.
 	collapsedWindowBytes = 1 << 10
 	// maxVoiceCount bounds the segments in flight in laneVoice, in which each costs a frame.
 	maxVoiceCount = 3
 	// maxVoiceBytes leaves room for the headers of the frames and for an acknowledgement.
 	maxVoiceBytes = maxSegmentBytes - 100
-	// A batch leaves before its hold has passed once its datagrams have together waited for holdsPerFrame holds, or
-	// once it has fullBatchBytes. On an access link that one also takes a faster lane. On the mesh, the narrower window
-	// would add collisions just when the channel is full.
-	holdsPerFrame, fullBatchBytes = 4, 12 << 10
 	// fullBurstBytes end the hold of bulk.
 	fullBurstBytes = 48 << 10
 	// The acknowledgement delays of a shared channel without load.
@@ -200,10 +196,10 @@ func (b *burstTransport) resetHolds() {
 func (b *burstTransport) getBatchTime() time.Duration {
 	hold, dueTime := b.radio.contention.getWait(b.policy.hold), b.deferredTime
 	switch {
-	case b.getMessageBacklog() >= fullBatchBytes:
+	case b.getMessageBacklog() >= b.policy.fullBatchBytes:
 		return b.local.now
 	case b.heldCount > 0:
-		dueTime = min(dueTime, b.heldTime+min(hold, (holdsPerFrame*hold+b.heldOffsetSum)/time.Duration(b.heldCount)))
+		dueTime = min(dueTime, b.heldTime+min(hold, (time.Duration(b.policy.holdsPerFrame)*hold+b.heldOffsetSum)/time.Duration(b.heldCount)))
 	case dueTime == mesh.Never || b.queues[mesh.ClassControl].head != nil: // recordDatagram sees no beacon or requeued datagram
 		return b.local.now
 	}
@@ -211,6 +207,10 @@ func (b *burstTransport) getBatchTime() time.Duration {
 		return min(dueTime, r.ackTime)
 	}
 	return dueTime
+}
+
+func (b *burstTransport) getBatchWindowBytes() int {
+	return fullBatchesPerWindow * b.policy.fullBatchBytes
 }
 
 func (b *burstTransport) getBatchBytesInFlight() int {
@@ -223,7 +223,7 @@ func (b *burstTransport) canSendBatch() bool {
 	if b.getBatchBytesInFlight() >= collapsedWindowBytes && s.lanes[laneBatch].segmentCount > 0 && b.radio.isCollapsed() {
 		return false
 	}
-	return b.hasBatch() && s.canAddSegment(mesh.ClassMessage) && (b.getBatchBytesInFlight() < batchWindowBytes || b.getBytesInFlight(laneBatch) < fullBatchBytes)
+	return b.hasBatch() && s.canAddSegment(mesh.ClassMessage) && (b.getBatchBytesInFlight() < b.getBatchWindowBytes() || b.getBytesInFlight(laneBatch) < b.policy.fullBatchBytes)
 }
 
 // sendBatch sends the held datagrams if they are due, and otherwise returns when they are.
@@ -238,7 +238,7 @@ func (b *burstTransport) sendBatch() time.Duration {
 		b.discoverThird()
 	}
 	first, r := b.selectRadio(), &b.session.receiver
-	if b.radio.kind == InterfaceAccess && b.getMessageBacklog() >= fullBatchBytes || r.isAckPending && r.isAckPrompt {
+	if b.radio.kind == InterfaceAccess && b.getMessageBacklog() >= b.policy.fullBatchBytes || r.isAckPending && r.isAckPrompt {
 		b.flushBatch(first + laneFast)
 	} else {
 		b.flushBatch(first + laneBatch)
@@ -250,7 +250,7 @@ func (b *burstTransport) flushBatch(selected lane) {
 	s, now := &b.session.sender, b.local.now
 	ackDelay := max(minBatchAckDelay, b.radio.contention.getWait(b.policy.ackDelay))
 	for b.canSendBatch() {
-		if b.getBatchBytesInFlight() >= batchWindowBytes {
+		if b.getBatchBytesInFlight() >= b.getBatchWindowBytes() {
 			selected = b.selectRadio() + laneBatch
 		}
 		class := mesh.ClassMessage
@@ -259,7 +259,7 @@ func (b *burstTransport) flushBatch(selected lane) {
 		}
 		content := s.addSegment(class, now)
 		b.fillBatchSegment(content)
-		if b.getBatchBytesInFlight() > batchWindowBytes/2 {
+		if b.getBatchBytesInFlight() > b.getBatchWindowBytes()/2 {
 			ackDelay = b.getUrgentAckDelay(selected)
 		}
 		b.sendOnLane(content, selected, ackDelay)

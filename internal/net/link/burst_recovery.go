@@ -18,7 +18,8 @@ const (
 	// uploadTailInterval is about the time in which a radio uses all attempts of one packet.
 	uploadTailInterval = 60 * time.Millisecond
 	// A link is stalled once burstStallCount probes are unanswered. On the mesh, the further ones are broadcasts: a
-	// radio would repeat a unicast eight times, and take the failures for a reason to lower its rate.
+	// radio would repeat a unicast eight times, and take the failures for a reason to lower its rate. On a wide channel all are,
+	// because a broadcast is louder there than the frames that could destroy it.
 	burstStallCount = 2
 	// stalledProbeInterval bounds the time until a link that has returned is used again.
 	stalledProbeInterval = 150 * time.Millisecond
@@ -227,14 +228,10 @@ func (b *burstTransport) sendProbe() {
 	isLikelyBlocked := b.probeCount >= burstStallCount || !b.isUp && b.local.now-b.heardTime > stalledProbeInterval
 	b.local.countEvent("link_probes")
 	switch {
+	case b.radio.kind == InterfaceMesh && (isLikelyBlocked || b.local.widthsMHz[radio.RoleMesh] > baseWidthMHz):
+		b.sendBarePacketTo(radio.BroadcastMesh, flagAckNow, laneVoice)
 	case isFirst && lanes[laneVoice].segmentCount > 0:
 		b.repeatLastSegment(&lanes[laneVoice])
-	case isFirst && lanes[laneThirdVoice].segmentCount > 0:
-		b.repeatLastSegment(&lanes[laneThirdVoice])
-	case isFirst && lanes[laneThirdBulk].segmentCount > 0:
-		b.sendBarePacket(flagAckNow, laneThirdVoice)
-	case isLikelyBlocked && b.radio.kind == InterfaceMesh:
-		b.sendBarePacketTo(radio.BroadcastMesh, flagAckNow, laneVoice)
 	default:
 		if b.probeCount >= burstStallCount { // the answer moves both ends to the radio that carried it
 			b.address = b.addresses.selectNextAddress(b.local.now, b.address)

@@ -26,7 +26,13 @@ type wait struct {
 }
 
 // holdPolicy says how long the links of one interface wait so that datagrams and acknowledgements share frames.
-type holdPolicy struct{ hold, bulkHold, deferral, ackDelay, urgentAckDelay, bulkAckDelay wait }
+type holdPolicy struct {
+	hold, bulkHold, deferral, ackDelay, urgentAckDelay, bulkAckDelay wait
+	// A batch leaves before its hold has passed once its datagrams have together waited for holdsPerFrame holds, or
+	// once it has fullBatchBytes. On an access link that one also takes a faster lane. On the mesh, the narrower window
+	// would add collisions just when the channel is full.
+	holdsPerFrame, fullBatchBytes int
+}
 
 // holdPolicies is indexed by Interface. A late acknowledgement delays the detection of a blocked mesh link. A handheld
 // has no other route, and so little traffic that only a long wait lets its acknowledgements share a frame. It senses
@@ -36,11 +42,13 @@ var holdPolicies = [interfaceCount]holdPolicy{
 		hold: wait{0.1, 0.4, 400 * time.Millisecond}, bulkHold: wait{0.15, 0.65, 20 * time.Millisecond},
 		deferral: wait{0.05, 0.35, time.Second}, ackDelay: wait{0.05, 0.4, 700 * time.Millisecond},
 		urgentAckDelay: wait{0.1, 0.4, 80 * time.Millisecond}, bulkAckDelay: wait{0.15, 0.4, 100 * time.Millisecond},
+		holdsPerFrame: 10, fullBatchBytes: 24 << 10,
 	},
 	InterfaceAccess: {
 		hold: wait{0.15, 0.6, 300 * time.Millisecond}, bulkHold: wait{0.05, 0.35, 20 * time.Millisecond},
 		deferral: wait{0.002, 0.02, 500 * time.Millisecond}, ackDelay: wait{0.002, 0.02, time.Second},
 		urgentAckDelay: wait{0.05, 0.35, 100 * time.Millisecond}, bulkAckDelay: wait{0.05, 0.35, 100 * time.Millisecond},
+		holdsPerFrame: 4, fullBatchBytes: 12 << 10,
 	},
 }
 

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/wire"
 )
@@ -60,8 +59,6 @@ type Manager struct {
 	recentIndex int
 	plaintext   [chunkBytes]byte // scratch
 
-	// Navigator is nil on a node without GPS.
-	Navigator geo.Navigator
 	// ExtraBackoff lengthens the window from which the backoff before each grant is drawn.
 	ExtraBackoff time.Duration
 	// DisableParity is link.Tuning.DisableParity.

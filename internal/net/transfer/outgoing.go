@@ -33,10 +33,8 @@ type Outgoing struct {
 	ID StreamID
 	// Class is that of the chunks. Send sets mesh.ClassBulk.
 	Class        mesh.Class
-	isShared     bool          // see Manager.IsShared
-	grantedCount int           // the limit of cursor; see AwaitGrant
-	isSlotted    bool          // it waits for its slot
-	slotAt       time.Duration // the start of that slot, once the blob is complete
+	isShared     bool // see Manager.IsShared
+	grantedCount int  // the limit of cursor; see AwaitGrant
 	destination  mesh.NodeID
 	blob         *Blob
 	dueAt        time.Duration
@@ -67,7 +65,6 @@ func (m *Manager) Send(destination mesh.NodeID, blob *Blob, dueAt time.Duration)
 		dueAt: dueAt, startedAt: now, round: 1, sentAt: now, queuedAt: now, heardAt: now,
 		isShared: m.IsShared(destination), grantedCount: blob.getChunkCount(),
 	}
-	outgoing.isSlotted = m.needsSlot(outgoing)
 	index := slices.IndexFunc(m.outgoing, func(other *Outgoing) bool { return other.dueAt > dueAt })
 	if index < 0 {
 		index = len(m.outgoing)
@@ -131,7 +128,7 @@ func (m *Manager) needsWholeRadio(o *Outgoing, now time.Duration) bool {
 
 func (m *Manager) pumpChunks(o *Outgoing, now time.Duration, isYielding bool) {
 	m.advanceComplement(o, now)
-	if !isYielding && o.hasSendableChunk() && !m.awaitSlot(o, now) && m.isBurstDue(o, now) {
+	if !isYielding && o.hasSendableChunk() && m.isBurstDue(o, now) {
 		m.queueChunks(o, now)
 	}
 	if now-o.sentAt >= statusInterval && now-o.sentAt >= m.getStatusInterval(o.destination, o.isShared) {

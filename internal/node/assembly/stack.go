@@ -91,7 +91,7 @@ func NewStack(config Config) (*Stack, error) {
 		Environment: config.Environment, Keyring: config.Keyring, Network: router, Links: allLinks{links, directLinks}, Store: config.Store,
 	})
 	transfers := transfer.NewManager(config.Environment, router)
-	transfers.DisableParity, transfers.Navigator = config.Tuning.Link.DisableParity, config.Navigator
+	transfers.DisableParity = config.Tuning.Link.DisableParity
 	if accessRadio != nil && !config.Tuning.WiFi.DisableOverhearing {
 		transfers.SetMonitor(router)
 	}
