@@ -26,10 +26,20 @@ def repeat_until_answered(trial: Trial, key: str, send_request: collections.abc.
     return exchange
 
 
+def draw_links(trial: Trial) -> str:
+    """Where handhelds hear each other, each hears no drone at all in two draws of three."""
+    swarm, generator = trial.swarm, trial.generator
+    covered = swarm.drones + [handheld for handheld in swarm.handhelds if not swarm.has_direct_links or generator.random() < 1 / 3]
+    pairs = [pair for pair in itertools.combinations(swarm.drones + swarm.handhelds, 2) if generator.random() < 0.6]
+    return " ".join("-".join(pair) for pair in pairs if pair[0] in swarm.handhelds or pair[1] in covered)
+
+
 def inject_faults(trial: Trial, end_s: float) -> None:
     """Kills and pauses up to three nodes at a time, and cuts random links. Every disk stays intact."""
     swarm, generator = trial.swarm, trial.generator
     all_nodes = swarm.drones + swarm.handhelds
+    if swarm.has_direct_links:
+        swarm.set_links(draw_links(trial))
     while time.monotonic() < end_s:
         nodes, fault, duration_s = generator.sample(all_nodes, generator.randint(1, 3)), generator.choice(["kill", "kill", "pause", "links"]), generator.uniform(0, 2)
         if fault == "kill":
@@ -42,7 +52,7 @@ def inject_faults(trial: Trial, end_s: float) -> None:
                     swarm.processes[node].send_signal(signal_number)
                 time.sleep(delay_s)
         else:
-            swarm.set_links(" ".join("-".join(pair) for pair in itertools.combinations(all_nodes, 2) if generator.random() < 0.6))
+            swarm.set_links(draw_links(trial))
         time.sleep(generator.uniform(0, 2))
     swarm.set_links(None)
 
@@ -55,9 +65,9 @@ def send_messages(trial: Trial, sender: str, addressees: list[str], generator: r
         time.sleep(generator.expovariate(15))
 
 
-def run_random_faults(trial: Trial) -> None:
+def run_random_faults(trial: Trial, has_direct_links: bool = False) -> None:
     """Owners and phones send messages and report people, while nodes are killed, paused and cut off."""
-    (swarm, client), jobs = trial.start_swarm(5, 4, has_command_post=True), []
+    (swarm, client), jobs = trial.start_swarm(5, 4, has_command_post=True, has_direct_links=has_direct_links), []
     phones = [client.pair_phone(handheld, callsign) for handheld, callsign in (("h0", "Ana"), ("h0", "Ben"), ("h1", "Cem"))]
     persons, end_s = trial.list_persons(), time.monotonic() + FAULT_DURATION_S
 
@@ -80,9 +90,9 @@ def run_random_faults(trial: Trial) -> None:
         fetch_pictures(trial, handheld, [report for report in reports if "thumbnail_attachment" in report])  # a crash may cost the preview
 
 
-def run_random_disk_losses(trial: Trial) -> None:
+def run_random_disk_losses(trial: Trial, has_direct_links: bool = False) -> None:
     """Messages under random faults, in five rounds. After each, a drone and a handheld get an empty disk or their backup from an earlier round."""
-    (swarm, client), generator, backups = trial.start_swarm(5, 4), trial.generator, {}
+    (swarm, client), generator, backups = trial.start_swarm(5, 4, has_direct_links=has_direct_links), trial.generator, {}
     for round_index in range(5):
         end_s = time.monotonic() + FAULT_DURATION_S / 5
         threads = [

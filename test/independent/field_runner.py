@@ -14,6 +14,7 @@ import threading
 import time
 
 import field_backup_trials
+import field_direct_trials
 import field_finding_trials
 import field_handheld_trials
 import field_load_trials
@@ -26,7 +27,8 @@ from field_trial import Trial
 
 TRIAL_VARIABLE = "SWARMNET_ISOLATED_TRIAL"
 TRIALS = {
-    name.removeprefix("run_"): function for module in (field_trials, field_load_trials, field_handheld_trials, field_finding_trials, field_loss_trials, field_backup_trials, field_random_trials)
+    name.removeprefix("run_"): function
+    for module in (field_trials, field_load_trials, field_handheld_trials, field_finding_trials, field_loss_trials, field_backup_trials, field_random_trials, field_direct_trials)
     for name, function in vars(module).items() if name.startswith("run_") and function.__module__ == module.__name__
 }
 

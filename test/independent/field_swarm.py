@@ -56,6 +56,7 @@ class FieldSwarm:
         """With has_command_post, the last handheld is a command post."""
         self.executable, self.directory = executable, directory
         self.drones, self.handhelds = [f"d{index}" for index in range(drone_count)], [f"h{index}" for index in range(handheld_count)]
+        self.has_direct_links = False  # handhelds that start from now on are in range of each other too
         self.processes: dict[str, subprocess.Popen] = {}
         self.starts_s: dict[str, list[float]] = collections.defaultdict(list)
         rows = [f"rescuer{index},team{index // TEAM_SIZE},handheld\n" for index in range(handheld_count)]
@@ -88,7 +89,8 @@ class FieldSwarm:
             return [f"{get_radio_address(other)}:{RADIO_PORT}" for other in nodes if other != node]
 
         is_drone, http_address = node in self.drones, f"127.0.0.1:{get_http_port(node)}"
-        radio = {"listen": f"{get_radio_address(node)}:{RADIO_PORT}", "access_peers": list_addresses(self.handhelds if is_drone else self.drones)}
+        access_peers = self.handhelds if is_drone else self.drones + (self.handhelds if self.has_direct_links else [])
+        radio = {"listen": f"{get_radio_address(node)}:{RADIO_PORT}", "access_peers": list_addresses(access_peers)}
         if is_drone:
             radio["mesh_peers"] = list_addresses(self.drones)
         configuration = {"mission_directory": f"export/{node}", "data_directory": f"data/{node}", "radio": radio, **settings}

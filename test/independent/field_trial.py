@@ -24,8 +24,11 @@ class Trial:
         self.evidence, self.faults = Evidence(), Faults()
         self.require = self.evidence.require
 
-    def start_swarm(self, drone_count: int, handheld_count: int, absent: tuple[str, ...] = (), links: str | None = None, has_command_post: bool = False) -> tuple[FieldSwarm, FieldClient]:
+    def start_swarm(
+        self, drone_count: int, handheld_count: int, absent: tuple[str, ...] = (), links: str | None = None, has_command_post: bool = False, has_direct_links: bool = False,
+    ) -> tuple[FieldSwarm, FieldClient]:
         self.swarm = FieldSwarm(self.executable, self.directory, drone_count, handheld_count, has_command_post)
+        self.swarm.has_direct_links = has_direct_links
         self.client = FieldClient(self.swarm)
         self.swarm.set_links(links)
         for node in self.swarm.drones + self.swarm.handhelds:
