@@ -4,7 +4,7 @@ import time
 
 import field_random_trials
 from field_client import Exchange, get_original_id
-from field_loss_trials import BLOCKED_S, RESTORE_DURATION_S, destroy_nodes, link_all, require_flags, wait_for_entries
+from field_loss_trials import BLOCKED_S, RESTORE_DURATION_S, destroy_nodes, link_all, wait_for_entries
 from field_swarm import wait_until
 from field_trial import DISCOVERY_S, Trial
 from field_trials import MAYDAY_LIMIT_S, require_message_state, require_success
@@ -12,14 +12,18 @@ from images import PERSON_IMAGE_PATH
 
 MESH = link_all(["d0", "d1", "d2"])
 CARRIER_LIMIT_S = 10
+BLOCKED_MAYDAY_S = 5  # after which a recipient repeats a mayday whose predecessors it lacks
 
 
-def require_mayday(trial: Trial, person: str, mayday: Exchange, timeout_s: float = MAYDAY_LIMIT_S) -> None:
-    """Accepts the mayday or its repeat."""
-    def has_arrived() -> bool:
-        return any(get_original_id(entry) == mayday.body["id"] for entry in trial.client.follow_inbox(person))
+def require_maydays(trial: Trial, person: str, maydays: list[Exchange], timeout_s: float) -> None:
+    """Accepts each mayday or its repeat."""
+    missing_ids = {mayday.body["id"] for mayday in maydays}
 
-    trial.require("mayday-time", wait_until(has_arrived, timeout_s), "%s lacks the mayday %s after %d s", person, mayday.key, timeout_s)
+    def have_arrived() -> bool:
+        missing_ids.difference_update(map(get_original_id, trial.client.follow_inbox(person)))
+        return not missing_ids
+
+    trial.require("mayday-time", wait_until(have_arrived, timeout_s), "%s lacks the maydays %s after %d s", person, missing_ids, timeout_s)
 
 
 def wait_for_carrier(trial: Trial, message: Exchange, carrier: str) -> None:
@@ -34,7 +38,7 @@ def run_tunnel(trial: Trial) -> None:
     swarm, client = trial.start_swarm(3, 5, links=MESH + " h0-h1 h1-h2 h2-d0 h1-h3 h3-d1 h4-d2", has_direct_links=True)
     for index, relay in enumerate(("h2", "h1", "h3")):
         trial.wait_for_coverage("h0")
-        require_mayday(trial, "h4", client.send_message("h0", "h4", is_mayday=True), CARRIER_LIMIT_S if index else MAYDAY_LIMIT_S)
+        require_maydays(trial, "h4", [client.send_message("h0", "h4", is_mayday=True)], CARRIER_LIMIT_S if index else MAYDAY_LIMIT_S)
         jobs = [client.post_job("h0", PERSON_IMAGE_PATH, allow_late=True) for _ in range(4)]
         messages = [client.send_message(*pair, trial.generator.choice([100, 3000, 48_000])) for pair in (("h0", "h4"), ("h4", "h0")) * 20]
         if relay == "h3":
@@ -81,10 +85,8 @@ def run_carrier(trial: Trial) -> None:
     swarm.kill_node("h1")
     swarm.start_node("h1")
     swarm.set_links(MESH + " h1-d0 h2-d2 h3-d1")
-    require_mayday(trial, "h3", maydays[1], DISCOVERY_S + MAYDAY_LIMIT_S)
-    seen_ids = set()
-    is_complete = wait_until(lambda: seen_ids.update(map(get_original_id, client.follow_inbox("h2"))) or all(mayday.body["id"] in seen_ids for mayday in maydays), MAYDAY_LIMIT_S)
-    trial.require("mayday-time", is_complete, "h2 has only %s of the carried maydays", seen_ids)
+    require_maydays(trial, "h3", maydays[1:], DISCOVERY_S + MAYDAY_LIMIT_S)
+    require_maydays(trial, "h2", maydays, BLOCKED_MAYDAY_S + MAYDAY_LIMIT_S)
     trial.require("carrier", wait_until(lambda: not client.get_status("h1").get("carried_count"), BLOCKED_S), "the carrier keeps messages that the drones have")
     time.sleep(BLOCKED_S + 5)
 
@@ -106,7 +108,8 @@ def run_stale_carrier(trial: Trial) -> None:
         swarm.wipe_drone(drone)
     swarm.start_node("h3")
     swarm.set_links(MESH + " h1-d0 h2-d2 h3-d1")
-    require_flags(trial, wait_for_entries(trial, "h3", maydays[1:]), "maybe_repeat", "maybe_repeat")
+    for entry in wait_for_entries(trial, "h3", maydays[1:]):
+        trial.require("P3-flag", entry.get("maybe_repeat") or entry.get("flag") == "maybe_repeat", "%s arrived again without a flag or a mark", entry["id"])
     swarm.set_links(None)
 
 
