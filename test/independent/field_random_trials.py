@@ -90,6 +90,32 @@ def run_random_faults(trial: Trial, has_direct_links: bool = False) -> None:
         fetch_pictures(trial, handheld, [report for report in reports if "thumbnail_attachment" in report])  # a crash may cost the preview
 
 
+def run_local_scans(trial: Trial) -> None:
+    """Two requests race for each key, each with a random `scan_on`, while nodes are killed, paused and cut off. Each key must give one job and one report."""
+    (_, client), jobs = trial.start_swarm(3, 3, has_command_post=True), []
+    phone, end_s = client.pair_phone("h0", "Ana"), time.monotonic() + FAULT_DURATION_S
+    images = [PERSON_IMAGE_PATH, PERSON_IMAGE_PATH.with_name("nobody.jpg"), trial.write_file("damaged.jpg", PERSON_IMAGE_PATH.read_bytes()[:300]), *trial.further_images]
+
+    def submit_jobs(person: str, generator: random.Random) -> None:
+        while time.monotonic() < end_s:
+            key, image = f"job-{next(client.key_numbers)}", generator.choice(images)
+
+            def post_job(target: str) -> Exchange:
+                return repeat_until_answered(trial, key, lambda: client.post_job(person, image, key, report=True, allow_late=True, scan_on=target))
+
+            jobs.append(run_concurrently(post_job, generator.choices(["handheld", "any", "swarm"], k=2))[0])
+            time.sleep(generator.uniform(0, 0.3))
+
+    threads = [start_thread(submit_jobs, person, random.Random(trial.generator.random())) for person in (phone, "h0", "h1")]
+    inject_faults(trial, end_s)
+    for thread in threads:
+        thread.join()
+    finals = run_concurrently(client.wait_for_job, jobs, 16)
+    trial.require("setup", {job.body.get("local", False) for job in finals} == {False, True}, "all jobs ran on the handhelds, or all on the drones")
+    reports = require_reports(trial, "h2", [job for job in finals if job.body.get("finding") == "people"])
+    fetch_pictures(trial, "h2", [report for report in reports if "thumbnail_attachment" in report])  # a crash may cost the preview
+
+
 def run_random_disk_losses(trial: Trial, has_direct_links: bool = False) -> None:
     """Messages under random faults, in five rounds. After each, a drone and a handheld get an empty disk or their backup from an earlier round."""
     (swarm, client), generator, backups = trial.start_swarm(5, 4, has_direct_links=has_direct_links), trial.generator, {}

@@ -155,7 +155,10 @@ def check_outcomes(evidence: Evidence, named: list[Exchange], finals: list[Excha
     first = finals[0]
     for exchange in named:
         job = exchange.body
-        if job["state"] in ("accepted", "succeeded"):
+        if job.get("local"):
+            is_permitted = any(other.request.get("scan_on") in ("handheld", "any") for other in named) and not job.get("drones")
+            evidence.require("local-scan", is_permitted and job["state"] in ("succeeded", "failed"), "the local %s is %s with the drones %s", job["id"], job["state"], job.get("drones"))
+        elif job["state"] in ("accepted", "succeeded"):
             evidence.require("two-drones", len(set(job.get("drones", ()))) == 2, "%s is %s with the drones %s", job["id"], job["state"], job.get("drones"))
             evidence.require("P2-refused-or-accepted", first.body["state"] != "refused", "%s was accepted and refused", job["id"])
         is_reopened = job["state"] not in FINAL_JOB_STATES and exchange is not named[-1]

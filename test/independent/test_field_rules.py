@@ -107,6 +107,7 @@ VIOLATIONS = [
     ("api-copies", lambda r: r.messages[0].body.update(copies=2)),
     ("api-idempotent", lambda r: r.jobs[2].body.update(id="j2")),
     ("api-inbox", lambda r: r.page.body.update(gap=True)),
+    ("local-scan", lambda r: r.jobs[2].body.update(local=True)),
     ("two-drones", lambda r: r.jobs[0].body.update(drones=["d0", "d0"])),
     ("P1-allow-late", lambda r: (r.finish_job("unknown", 1), r.jobs[0].body.update(allow_late=True))),
     ("P1-known-outcome", lambda r: r.restore_requester("unknown", 67)),
