@@ -37,6 +37,8 @@ def load_bench_output(evidence, directories):
     evidence.standard_job_budget = PEAK_JOBS_PER_DRONE_SECOND * duration_s * sum(len(host["drones"] or ()) for host in hosts)
     evidence.has_audit, evidence.has_leases = True, "disable_leases: true" not in scenario
     evidence.has_wifi = bool(re.search(r"^ +wifi:\n +profile: \w", scenario, re.MULTILINE))
+    groups = re.findall(r"^ +count: (\d+)\n(?:(?! +count:) .*\n)*? +cores: (\d+)$", scenario.partition("\nhandhelds:")[0], re.MULTILINE)
+    evidence.core_counts = {f"d{index}": count for index, count in enumerate(int(cores) for drone_count, cores in groups for _ in range(int(drone_count)))}
     for event in read_lines(find_files("history/*.jsonl")):
         evidence.add_event(event)
     for record in read_lines(find_files("audit/*.jsonl")):

@@ -68,6 +68,7 @@ class Evidence:
         self.outages = collections.defaultdict(list)  # by handheld or drone
         self.executions = collections.defaultdict(list)  # audit records of leases and executions, by drone
         self.has_audit, self.has_leases, self.has_wifi = False, True, False
+        self.core_counts: dict[str, int] = {}  # by drone; 1 without an entry
         self.audit_lost_until = {}  # by drone whose machine was replaced
         self.clock_error = 0  # between two processes
         self.max_recorder_lag = 0

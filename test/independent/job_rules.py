@@ -198,10 +198,12 @@ def check_executions(evidence: Evidence, drone: str, records: list[dict]) -> Non
 
 
 def check_pieces(evidence: Evidence, drone: str, records: list[dict]) -> None:
-    """Requires that the pieces of a drone's open executions take turns on its processor."""
+    """Requires that the pieces of a drone's open executions take turns on its cores."""
     intervals_by_clock = collections.defaultdict(list)
     for work, item in ((record["work"], record["item"]) for record in records if "work" in record):
         intervals_by_clock[work["clock_id"]] += [(work["clock_us"] + start, work["clock_us"] + end, item) for _, start, end, _ in work["pieces"]]
     for intervals in intervals_by_clock.values():
-        for (_, end, item), (start, _, next_item) in itertools.pairwise(sorted(intervals)):
-            evidence.require("one-job-at-a-time", end <= start + PIECE_ROUNDING, "%s worked on %s and %s at once", drone, item, next_item)
+        running = []
+        for start, end, item in sorted(intervals):
+            running = [other for other in running if other[0] > start + PIECE_ROUNDING] + [(end, item)]
+            evidence.require("one-job-at-a-time", len(running) <= evidence.core_counts.get(drone, 1), "%s had more pieces than cores at once: %s", drone, running)
