@@ -342,6 +342,7 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [Audio between the parts of a frame made false gaps, and hid real ones](bugs/bug-new-interleaved-audio.md)
 - [An interrupted start lost records of a backup, or hid a loss](bugs/bug-new-interrupted-start.md)
 - [A valid photo was refused when its converter died](bugs/bug-new-killed-photo-converter.md)
+- [A late carrier caused a duplicate without a flag](bugs/bug-new-late-carrier.md)
 - [A late datagram released a message's second copy](bugs/bug-new-late-datagram-releases-copy.md)
 - [A radio that appears after the service has started gets no address](bugs/bug-new-late-interface.md)
 - [A later assignee got an old position](bugs/bug-new-later-assignee-old-position.md)

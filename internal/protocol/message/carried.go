@@ -107,6 +107,10 @@ func (c *Custodian) SubmitParcel(p *courier.Parcel, age time.Duration) (isValid 
 	if len(e.slots) == 1 {
 		item.Destination = e.slots[0].recipient
 	}
+	wasHeld := c.held[e.id] != nil
 	c.takeCustody(e, &item, c.Clock.Now()-min(age, maxOfferAge))
+	if h := c.held[e.id]; h != nil && !wasHeld {
+		h.isCarried, h.isAgeExact = true, age < courier.UnknownAge
+	}
 	return true
 }

@@ -40,6 +40,7 @@ type heldMessage struct {
 	notice            *thirdCopyNotice // nil before the third copy
 	provenance
 	firstPartner mesh.NodeID // that confirmed the copy, or 0
+	isCarried    bool        // it came from a carrier, which learns of no receipt
 }
 
 // heldTask is the payload of a heldMessage for its recipient at index.
@@ -100,10 +101,10 @@ func (t *heldTask) getPredecessor() ID {
 	return t.message.custodian.marks.findPredecessor(t.message.envelope, t.recipient)
 }
 
-// getOffer counts a former partner, and a sender that is out of reach, as holders that may have delivered the message.
+// getOffer counts a former partner, and a sender that is out of reach or has used a carrier, as holders that may have delivered the message.
 func (t *heldTask) getOffer() offer {
 	h := t.message
-	return h.buildOffer(h.custodian.Clock, !h.isConfirmed() || h.copy.GetPartner() != h.firstPartner || !h.custodian.dispatcher.isReachable(h.id.Sender.ID))
+	return h.buildOffer(h.custodian.Clock, h.isCarried || !h.isConfirmed() || h.copy.GetPartner() != h.firstPartner || !h.custodian.dispatcher.isReachable(h.id.Sender.ID))
 }
 
 func (t *heldTask) finish(isDelivered bool) {
