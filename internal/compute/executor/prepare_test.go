@@ -174,6 +174,8 @@ func TestPreviewAndCropsShowWhatWasScanned(t *testing.T) {
 		crop, err := jpeg.Decode(bytes.NewReader(crops[0]))
 		require.NoError(t, err)
 		require.Greater(t, crop.(*image.YCbCr).YCbCrAt(48, 48).Y, crop.(*image.YCbCr).YCbCrAt(5, 5).Y+50, "the person is at the center")
+		require.Greater(t, slices.Max(crop.(*image.YCbCr).Cr), uint8(180), "the box is red")
+		require.InDelta(t, 128, crop.(*image.YCbCr).YCbCrAt(2, 2).Cr, 4, "the rest is gray")
 	}
 
 	annotated, err := EncodeAnnotated(t.Context(), file, 0, Result{Detections: []thermal.Detection{{XMin: 10, YMin: 10, XMax: 20, YMax: 30}, {XMax: 5, YMax: 5, Frame: 1}}})

@@ -7,16 +7,35 @@ import (
 	"image/jpeg"
 	"math"
 	"math/bits"
+	"slices"
 )
 
 // EncodeGray returns picture as a baseline JPEG with the tables that package image/jpeg uses at quality, in
 // half of that package's time. The picture starts at the origin, and each side is from 1 to 65,535 pixels.
 func EncodeGray(picture *image.Gray, quality int) []byte {
 	size := picture.Rect.Size()
-	e := newEncoder(size, quality)
+	e := newEncoder(image.NewGray(image.Rect(0, 0, 1, 1)), size, quality)
 	for y := 0; y < size.Y; y += 8 {
 		for x := 0; x < size.X; x += 8 {
-			e.writeBlock(picture, x, y)
+			e.writeBlock(0, picture, x, y)
+		}
+	}
+	return e.finishFile()
+}
+
+// EncodeYCbCr is EncodeGray for a picture with 4:2:0 subsampling.
+func EncodeYCbCr(picture *image.YCbCr, quality int) []byte {
+	size := picture.Rect.Size()
+	e := newEncoder(image.NewYCbCr(image.Rect(0, 0, 1, 1), picture.SubsampleRatio), size, quality)
+	luma, chromaBounds := &image.Gray{Pix: picture.Y, Stride: picture.YStride, Rect: picture.Rect}, image.Rect(0, 0, (size.X+1)/2, (size.Y+1)/2)
+	blue, red := &image.Gray{Pix: picture.Cb, Stride: picture.CStride, Rect: chromaBounds}, &image.Gray{Pix: picture.Cr, Stride: picture.CStride, Rect: chromaBounds}
+	for y := 0; y < size.Y; y += 16 {
+		for x := 0; x < size.X; x += 16 {
+			for block := range 4 {
+				e.writeBlock(0, luma, x+block%2*8, y+block/2*8)
+			}
+			e.writeBlock(1, blue, x/2, y/2)
+			e.writeBlock(2, red, x/2, y/2)
 		}
 	}
 	return e.finishFile()
@@ -24,20 +43,25 @@ func EncodeGray(picture *image.Gray, quality int) []byte {
 
 type huffmanCode struct{ value, bitCount uint16 }
 
+// encoderTables are those of the luma, or of both chroma components.
+type encoderTables struct {
+	factors [blockSize]float32  // quantize the output of transformForward, in zigzag order
+	codes   [2][256]huffmanCode // DC and AC, by symbol
+}
+
 type encoder struct {
-	factors    [blockSize]float32  // quantize the output of transformForward, in zigzag order
-	codes      [2][256]huffmanCode // DC and AC, by symbol
-	previousDC int32
+	tables     [2]encoderTables
+	previousDC [3]int32 // by component
 	file       []byte
 	// The low bitCount bits of pending are not yet in file.
 	pending  uint64
 	bitCount uint
 }
 
-// newEncoder takes its header and tables from what package image/jpeg writes for one pixel.
-func newEncoder(size image.Point, quality int) *encoder {
+// newEncoder takes its header and tables from what package image/jpeg writes for pixel.
+func newEncoder(pixel image.Image, size image.Point, quality int) *encoder {
 	var encoded bytes.Buffer
-	_ = jpeg.Encode(&encoded, image.NewGray(image.Rect(0, 0, 1, 1)), &jpeg.Options{Quality: quality}) // a buffer cannot fail
+	_ = jpeg.Encode(&encoded, pixel, &jpeg.Options{Quality: quality}) // a buffer cannot fail
 	e := &encoder{}
 	for segment := range ListSegments(encoded.Bytes()) {
 		switch segment.Marker {
@@ -60,14 +84,16 @@ func (e *encoder) readFactors(parameters []byte) {
 	for frequency := 1; frequency < 8; frequency++ {
 		scales[frequency] = float32(math.Sqrt2 * math.Cos(float64(frequency)*math.Pi/16))
 	}
-	for index, position := range zigzag {
-		e.factors[index] = 1 / (8 * float32(parameters[1+index]) * scales[position/8] * scales[position%8])
+	for table := range slices.Chunk(parameters, 1+blockSize) {
+		for index, position := range zigzag {
+			e.tables[table[0]].factors[index] = 1 / (8 * float32(table[1+index]) * scales[position/8] * scales[position%8])
+		}
 	}
 }
 
 func (e *encoder) readCodes(parameters []byte) {
 	for len(parameters) > 0 {
-		codes, counts, value := &e.codes[parameters[0]>>4], parameters[1:17], uint16(0)
+		codes, counts, value := &e.tables[parameters[0]&1].codes[parameters[0]>>4], parameters[1:17], uint16(0)
 		parameters = parameters[17:]
 		for index, count := range counts {
 			for _, symbol := range parameters[:count] {
@@ -80,7 +106,8 @@ func (e *encoder) readCodes(parameters []byte) {
 }
 
 // writeBlock encodes the block of picture at left and top. Samples beyond the edge repeat the last one.
-func (e *encoder) writeBlock(picture *image.Gray, left, top int) {
+func (e *encoder) writeBlock(component int, picture *image.Gray, left, top int) {
+	tables := &e.tables[min(component, 1)]
 	var block, transposed [blockSize]float32
 	for y := range 8 {
 		row := picture.Pix[min(top+y, picture.Rect.Dy()-1)*picture.Stride:][:picture.Rect.Dx()]
@@ -102,12 +129,12 @@ func (e *encoder) writeBlock(picture *image.Gray, left, top int) {
 	var quantized [blockSize]int32
 	var nonZeroMask uint64
 	for index := blockSize - 1; index >= 0; index-- {
-		value := int32(int16(math.Float32bits(block[zigzag[index]%blockSize]*e.factors[index] + roundingBias)))
+		value := int32(int16(math.Float32bits(block[zigzag[index]%blockSize]*tables.factors[index] + roundingBias)))
 		quantized[index], nonZeroMask = value, nonZeroMask<<1|uint64(uint32(value|-value)>>31)
 	}
-	e.writeCoefficient(&e.codes[0], 0, quantized[0]-e.previousDC)
-	e.previousDC = quantized[0]
-	codes, previousIndex := &e.codes[1], 0
+	e.writeCoefficient(&tables.codes[0], 0, quantized[0]-e.previousDC[component])
+	e.previousDC[component] = quantized[0]
+	codes, previousIndex := &tables.codes[1], 0
 	for nonZeroMask &^= 1; nonZeroMask != 0; nonZeroMask &= nonZeroMask - 1 {
 		index := bits.TrailingZeros64(nonZeroMask)
 		for ; index-previousIndex > 16; previousIndex += 16 {

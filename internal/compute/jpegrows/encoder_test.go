@@ -66,3 +66,27 @@ func BenchmarkEncodeGray(b *testing.B) {
 		}
 	})
 }
+
+func TestColorEncoderMatchesTheStandardLibraryInErrorAndSize(t *testing.T) {
+	for _, side := range []int{1, 17, 40, 96} {
+		picture := image.NewYCbCr(image.Rect(0, 0, side, side), image.YCbCrSubsampleRatio420)
+		picture.Y, picture.Cb = generateNoisyPicture(side, side).Pix, generateNoisyPicture(picture.CStride, picture.CStride).Pix
+		for index := range picture.Cr {
+			picture.Cr[index] = uint8(255 - index/picture.CStride*4)
+		}
+		measureError := func(file []byte) (sum float64) {
+			decoded, err := jpeg.Decode(bytes.NewReader(file))
+			require.NoError(t, err)
+			for index := range picture.Y {
+				expected, actual := picture.YCbCrAt(index%side, index/side), decoded.(*image.YCbCr).YCbCrAt(index%side, index/side)
+				sum += math.Abs(float64(expected.Y)-float64(actual.Y)) + math.Abs(float64(expected.Cb)-float64(actual.Cb)) + math.Abs(float64(expected.Cr)-float64(actual.Cr))
+			}
+			return sum / float64(len(picture.Y))
+		}
+		var expected bytes.Buffer
+		require.NoError(t, jpeg.Encode(&expected, picture, &jpeg.Options{Quality: 70}))
+		actual := EncodeYCbCr(picture, 70)
+		require.InEpsilon(t, expected.Len(), len(actual), 0.05, "side %d", side)
+		require.InDelta(t, measureError(expected.Bytes()), measureError(actual), 0.5, "side %d", side)
+	}
+}

@@ -52,6 +52,15 @@ func reduceLuma(picture image.Image) *grayPicture {
 	factor := max((max(bounds.Dx(), bounds.Dy())+reducedSide/2)/reducedSide, 1)
 	factor = min(factor, bounds.Dx(), bounds.Dy())
 	result := &grayPicture{Gray: image.NewGray(image.Rect(0, 0, bounds.Dx()/factor, bounds.Dy()/factor))}
+	if factor == 1 && getLumaPlane(picture, bounds.Min.X, bounds.Min.Y) != nil {
+		for y := range bounds.Dy() {
+			copy(result.Pix[y*result.Stride:][:result.Stride], getLumaPlane(picture, bounds.Min.X, bounds.Min.Y+y))
+		}
+		for _, level := range result.Pix {
+			result.histogram[level]++
+		}
+		return result
+	}
 	sampleCount, sums := min(factor, 3), make([]int, result.Stride)
 	for y := range result.Rect.Dy() {
 		clear(sums)
@@ -67,15 +76,20 @@ func reduceLuma(picture image.Image) *grayPicture {
 	return result
 }
 
-// addLuma adds to sums the ITU-R BT.601 luma of every step-th pixel of row y from column x.
-func addLuma(sums []int, picture image.Image, x, y, step int) {
-	var plane []uint8
+// getLumaPlane returns the luma of picture from (x, y) on, or nil if it has no such plane.
+func getLumaPlane(picture image.Image, x, y int) []uint8 {
 	switch picture := picture.(type) {
 	case *image.Gray:
-		plane = picture.Pix[picture.PixOffset(x, y):]
+		return picture.Pix[picture.PixOffset(x, y):]
 	case *image.YCbCr:
-		plane = picture.Y[picture.YOffset(x, y):]
+		return picture.Y[picture.YOffset(x, y):]
 	}
+	return nil
+}
+
+// addLuma adds to sums the ITU-R BT.601 luma of every step-th pixel of row y from column x.
+func addLuma(sums []int, picture image.Image, x, y, step int) {
+	plane := getLumaPlane(picture, x, y)
 	for index := range sums {
 		if plane != nil {
 			sums[index] += int(plane[index*step])
