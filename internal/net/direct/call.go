@@ -13,7 +13,7 @@ import (
 // without a link to a drone calls periodically, and any handheld answers with a call if it would improve the caller's path.
 
 // packetCall is followed by the sender, the cost of its Uplink or 0, and whether it takes no further link.
-const packetCall = link.DirectFlag | 0x01
+const packetCall = link.PacketDirectCall
 
 const (
 	// startDelay lets a handheld that has just started hear the drones first, and lossDelay one that has lost its last.

@@ -92,6 +92,7 @@ type localNode struct {
 	interfaces [interfaceCount]*radioInterface // a handheld's InterfaceMesh entry is nil
 	table      neighborTable
 	handshaker handshaker
+	partials   partialPackets
 
 	active      []*Neighbor   // with a dueTime
 	serviceTime time.Duration // no dueTime is earlier
@@ -273,10 +274,7 @@ func (l *Layer) receivePacket(packet radio.Packet) {
 		l.receiveOverheard(packet.Data)
 		return
 	}
-	if len(packet.Data) > 0 && packet.Data[0]&DirectFlag != 0 {
-		if l.receiveDirect != nil {
-			l.receiveDirect(packet)
-		}
+	if len(packet.Data) > 0 && l.passDirectPacket(packet) {
 		return
 	}
 	isValid := false
@@ -286,6 +284,8 @@ func (l *Layer) receivePacket(packet radio.Packet) {
 			isValid = l.handshaker.receiveData(&packet)
 		case packetMeshBroadcast, packetAccessBroadcast:
 			isValid = l.receiveBroadcast(&packet)
+		case packetPiece:
+			isValid = l.receivePiece(&packet)
 		case packetCall:
 			isValid = l.receiveCall(&packet)
 		case packetMeshBeacon, packetAccessBeacon:

@@ -20,6 +20,7 @@ type Neighbor struct {
 	path
 	failureDetector
 	scheduler
+	splitter
 	transport transport
 	isShared  bool // the radio gives a channel survey, so transport is a burstTransport
 

@@ -24,6 +24,7 @@ const (
 	packetOverhearable                  // as packetData, with the length of the body without its frames (1) and those frames before the sealed part
 	packetMeshBroadcast                 // the data of Layer.Broadcast
 	packetAccessBroadcast               // the same
+	packetPiece                         // a part of a packetData or packetOverhearable; see pieces.go
 )
 
 const (

@@ -31,6 +31,8 @@ type segment struct {
 	sentTime, departureTime time.Duration
 	sentBytes               int64
 	idleDuration            time.Duration // congestionWindow.idleDuration at sentTime
+	form                    packetForm
+	formTime                time.Duration
 	// On a shared channel: the lane and the packet number of the earliest transmission that may still arrive.
 	lane         lane
 	packetNumber uint32
@@ -243,6 +245,7 @@ func (n *Neighbor) releaseSegments(ack *acknowledgement, echoTime time.Duration)
 // releaseSegment frees a segment that has been acknowledged.
 func (n *Neighbor) releaseSegment(sent *segment) {
 	n.answeredTime = max(n.answeredTime, sent.createdTime)
+	n.recordFate(sent, false)
 	for _, f := range sent.frames {
 		f.datagram.releaseReference()
 	}

@@ -102,8 +102,7 @@ func (n *Neighbor) sealAndSend(packet []byte, flags byte, content *segment, addr
 	if address == radio.BroadcastMesh || address == l.thirdBroadcast {
 		packet = append(appendSenderHeader(nil, packetCall, n.Peer.ID), packet...)
 	}
-	l.radio.Send(address, packet, marking)
-	return len(packet)
+	return n.transmitPacket(packet, content, address, marking)
 }
 
 // receiveCall unwraps a data packet that was broadcast. Unlike a unicast, it needs no address, and costs one
