@@ -37,6 +37,9 @@ func (m *radioMeter) getLoad(pendingBytes int) radioLoad {
 	return radioLoad{m.getAirtime(pendingBytes), m.getAirtime(standardInputBytes), m.utilization}
 }
 
+// A stretch of minFaultyStretch is more than the spread of jobs explains. It halves in each idle slowdownHalfLife.
+const minFaultyStretch, slowdownHalfLife = 3, 20 * time.Second
+
 // stretchMeter tracks how much longer than their estimates executions may take, as on a processor that other
 // programs share.
 type stretchMeter struct {
@@ -48,6 +51,22 @@ func (m *stretchMeter) addSample(busyTime, doneWork time.Duration) {
 	const window = 400 * time.Millisecond
 	decay := max(0, 1-float64(busyTime)/float64(window))
 	m.busyTime, m.doneWork = scaleDuration(m.busyTime, decay)+busyTime, scaleDuration(m.doneWork, decay)+doneWork
+}
+
+// forgetFault lets a drone that has had no work for elapsed, because it was slow, get the job that measures it again.
+func (m *stretchMeter) forgetFault(elapsed time.Duration) {
+	if getSlowdown(m.getStretch()) > 1 {
+		m.doneWork = scaleDuration(m.doneWork+loadInterval, math.Exp2(float64(elapsed)/float64(slowdownHalfLife))) - loadInterval
+	}
+}
+
+// getSlowdown returns the factor on a drone's work when it is compared with other drones. Admission does not apply it, so
+// that slow drones are used, and measured, where there is no other.
+func getSlowdown(stretch float64) float64 {
+	if stretch < minFaultyStretch {
+		return 1
+	}
+	return stretch
 }
 
 // getStretch returns the measured ratio, and up to half as much again if the estimates already include a wait
@@ -115,8 +134,12 @@ func (m *loadMeter) publishLoad(now, doneWork time.Duration) {
 	decay := max(0, 1-float64(now-m.sampledAt)/float64(utilizationWindow))
 	if m.busyCoreCount > 0 {
 		busyTime := (now - m.sampledAt) * time.Duration(m.busyCoreCount) / time.Duration(m.coreCount)
-		m.stretch.addSample(busyTime, doneWork)
+		if now-m.sampledAt <= 2*idleLoadInterval { // a pause of the whole drone says nothing about its next scan
+			m.stretch.addSample(busyTime, doneWork)
+		}
 		doneWork = min(max(doneWork, busyTime), now-m.sampledAt) // the cores were busy, however little they achieved
+	} else {
+		m.stretch.forgetFault(now - m.sampledAt)
 	}
 	m.busyCoreCount = min(m.coreCount, m.countCores(func(t *task) bool { return t.copy.IsComplete() }))
 	uploadCount, meshPeer := m.countUploads(), mesh.NodeID(0)

@@ -239,7 +239,7 @@ func (p *planner) considerPlan(plan bid, n *neighbor, second *transferPlan) {
 	plan.ready = second.finish + max(p.own.getStall(), n.getStall()) + n.link.RoundTrip/2
 	plan.finish = max(executed, plan.ready) + p.roundTrip + holder.getStall()
 	plan.cost = plan.finish + p.upload.cost + second.cost + scaleDuration(breakPenalty, 2-p.upload.survival-second.survival) +
-		scaleDuration(work, holder.utilization*utilizationWeight)
+		scaleDuration(work, holder.utilization*utilizationWeight+getSlowdown(holder.stretch)-1)
 	sharingCost := p.getProfile(n.link.Peer.ID).sharingCost
 	if plan.holder != p.self {
 		plan.cost += n.link.RoundTrip + sharingCost // its lease begins one hop later, and its result may need a relay
@@ -247,7 +247,7 @@ func (p *planner) considerPlan(plan bid, n *neighbor, second *transferPlan) {
 	if p.kindLists.Get(holder.kindsDigest)[p.kind].isFailing {
 		plan.cost += breakPenalty
 	}
-	if p.half.Total > 0 && hasSpareTime(p.own.utilization, n.utilization) { // a split lowers the cost, but admission does not rely on one
+	if p.half.Total > 0 && hasSpareTime(p.own.utilization, n.utilization) && getSlowdown(max(p.own.stretch, n.stretch)) == 1 { // a split lowers the cost, but admission does not rely on one
 		ownHalf, _ := p.predictExecution(&p.own, &p.upload, p.half)
 		otherHalf, _ := p.predictExecution(&n.load, second, p.half)
 		gain := executed - max(ownHalf, otherHalf, plan.ready) - (partCount*p.half.Total - p.estimate.Total) - minSplitGain - sharingCost

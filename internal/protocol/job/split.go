@@ -207,8 +207,9 @@ func (s *scheduler) forbidSplit(t *task) {
 }
 
 // predictDivision returns when this drone would finish under d, behind the jobs ahead, or zero without work.
-func (t *task) predictDivision(ahead coreSchedules, d division, now time.Duration) time.Duration {
+func (s *scheduler) predictDivision(t *task, ahead coreSchedules, d division, now time.Duration) time.Duration {
 	work := t.estimateRemaining(d)
+	work.Estimate = work.Scale(getSlowdown(s.stretch.getStretch()))
 	if work.Total == 0 {
 		return 0
 	}
@@ -225,9 +226,9 @@ func (s *scheduler) listFinishes(t *task, now time.Duration) (finishes []time.Du
 	maySplit := t.half.Total > 0 && t.crashCount == 0 &&
 		(t.standbyStrips > 0 || s.config.Tuning.Split == SplitAlways || isKnown && hasSpareTime(s.utilization, standby.utilization))
 	ahead := s.getScheduleBefore(t, now)
-	finishes = append(finishes, t.predictDivision(ahead, t.getSoleDivision(), now))
+	finishes = append(finishes, s.predictDivision(t, ahead, t.getSoleDivision(), now))
 	for stripCount := 1; maySplit && stripCount < StripCount; stripCount++ {
-		finishes = append(finishes, t.predictDivision(ahead, division{standbyStrips: stripCount}, now))
+		finishes = append(finishes, s.predictDivision(t, ahead, division{standbyStrips: stripCount}, now))
 	}
 	return finishes
 }
@@ -246,7 +247,7 @@ func (s *scheduler) chooseDivision(t *task, renewal *leaseEntry, ahead coreSched
 	bestCost, changeCost := mesh.Never, minChangeGain+scaleDuration(finishes[min(t.standbyStrips, len(finishes)-1)], changeGainShare)
 	for stripCount, holderFinish := range finishes {
 		option := division{standbyStrips: stripCount}
-		cost := max(holderFinish, t.predictDivision(ahead, option, now)+link.RoundTrip/2)
+		cost := max(holderFinish, s.predictDivision(t, ahead, option, now)+link.RoundTrip/2)
 		if stripCount > 0 {
 			cost += sharingCost + scaleDuration(min(max(0, finishes[0]-t.whole.Total), ahead.getAwaited(t.whole.coreCount).work), haloDelayShare)
 		}
@@ -258,7 +259,7 @@ func (s *scheduler) chooseDivision(t *task, renewal *leaseEntry, ahead coreSched
 		}
 	}
 	claim := division{t.standbyStrips, true}
-	if renewal.mayHandOver && (renewal.crashCount > 0 || t.predictDivision(ahead, claim, now)+changeCost+link.RoundTrip+sharingCost < bestCost) {
+	if renewal.mayHandOver && (renewal.crashCount > 0 || s.predictDivision(t, ahead, claim, now)+changeCost+link.RoundTrip+sharingCost < bestCost) {
 		return claim
 	}
 	return best
@@ -276,7 +277,7 @@ func (s *scheduler) divideWork(t *task, renewal *leaseEntry, now time.Duration) 
 	}
 	ahead := s.getScheduleBefore(t, now)
 	s.setDivision(t, s.chooseDivision(t, renewal, ahead, now))
-	return t.predictDivision(ahead, t.division, now)
+	return s.predictDivision(t, ahead, t.division, now)
 }
 
 // canHelp reports whether a standby may take work. Moving a background job between two long queues would finish nothing sooner.

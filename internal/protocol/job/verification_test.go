@@ -183,7 +183,7 @@ func TestDisagreementWithoutAThirdDroneExcludesNeither(t *testing.T) {
 }
 
 func TestDronesOfDifferentBuildsAreNotCompared(t *testing.T) {
-	s := newVerifiedSwarm(t, 3, Tuning{Split: SplitNever})
+	s := newVerifiedSwarm(t, 3, Tuning{Split: SplitNever, DisableHandOver: true}) // or the standby would relieve the slow holder
 	status := s.runJob(func(holder, _ mesh.NodeID) {
 		s.drones[holder].worker.buildID = 2
 		s.drones[holder].runner.speed = 0.2 // its kind list arrives meanwhile

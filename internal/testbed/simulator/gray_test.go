@@ -12,7 +12,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vuhara/swarmnet/internal/base/audit"
+	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/checker"
+	"github.com/vuhara/swarmnet/internal/testbed/evidence/history"
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/report"
 	"github.com/vuhara/swarmnet/internal/testbed/model/scenario"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata"
@@ -100,4 +103,30 @@ events:
 			assert.Equal(t, jobs.WrongResults, result.ViolationsByPromise[checker.P2], name)
 		}
 	}
+}
+
+func TestJobsAvoidADroneThatScansSlowly(t *testing.T) {
+	t.Parallel()
+	f := newReferenceFixture(t, 1)
+	slow := mesh.DroneID(0)
+	f.Apply(scenario.Event{Kind: scenario.EventGray, Fault: scenario.GraySlowScan, ForS: 30}, slow)
+	runJobs := func(count int) (slowCount, sharedCount int) {
+		for range count {
+			record := f.SubmitJob(sender, standardJobBytes, standardDeadline, false)
+			f.Run(time.Second)
+			if record.GetLatency().Duration() > 500*time.Millisecond {
+				slowCount++
+			}
+			if slices.ContainsFunc(findRecords(record, audit.Stopped), func(entry history.AuditRecord) bool { return entry.Drone == slow && entry.Completed }) {
+				sharedCount++
+			}
+		}
+		return slowCount, sharedCount
+	}
+	slowCount, _ := runJobs(30)
+	t.Log(slowCount, "of 30 jobs took over 0.5 s")
+	assert.LessOrEqual(t, slowCount, 3)
+	runJobs(30)
+	_, sharedCount := runJobs(30)
+	assert.Positive(t, sharedCount, "the drone gets no work after its fault")
 }
