@@ -44,10 +44,10 @@ const (
 	guessedSNRDB = 16
 	// Below weakSNRDB, the interference of other cells makes frames fail at any rate, so each decibel costs weakSlope more.
 	// Below marginalSNRDB it costs that again.
-	weakSNRDB, marginalSNRDB, weakSlope = 14, 11, 0.5
+	weakSNRDB, marginalSNRDB, weakSlope = 14, 11, 1
 	// A busy channel costs busySlopeDB for each tenfold fall of its idle share, because uploads both wait and collide on it.
 	// Up to ordinaryBusyPercent, the share shows only the chance of the latest uploads.
-	busySlopeDB, ordinaryBusyPercent = 30, 25
+	busySlopeDB, ordinaryBusyPercent = 20, 25
 	// maxFadeGainDB bounds the trust in a signal that is stronger than predicted. Such a fade lasts only seconds.
 	maxFadeGainDB = 1.5
 	// Long copies take most of the airtime between drones, so a drone loses isolationSlopeDB for each tenfold of the distance to

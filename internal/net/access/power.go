@@ -14,7 +14,7 @@ import (
 // See journal/access-power.md.
 const (
 	// targetSNRDB is what the weakest client gets, within maxBackoffDB of the full power.
-	targetSNRDB, maxBackoffDB = 6, 16
+	targetSNRDB, maxBackoffDB = 6, 12
 	// That allows only the slowest rate, at which a crowd's messages would fill the channel. So the target rises by
 	// transmitSlopeDB times the share of the time, beyond freeTransmitFraction, in which the drone sends.
 	freeTransmitFraction, transmitSlopeDB = 0.06, 60
@@ -57,11 +57,19 @@ func getCoveredDistance(a, b *predict.Motion, channel *radio.ChannelInfo, snrDB 
 	return max(distanceM, getMaxDistance(channel, snrDB+positionTrustDB))
 }
 
+// getDownlinkSNR returns the SNR at full power toward a handheld with signalDBm. The path loss is the same in both directions.
+func (s *Server) getDownlinkSNR(signalDBm float64) float64 {
+	return signalDBm - s.uplinkGainDB - getNoiseDBm(s.channel)
+}
+
 func (s *Server) measureClients(now time.Duration) {
 	s.clientSNRDB, s.clientDistanceM = math.Inf(1), 0
 	s.measurePaths(now)
-	s.neighborhood.ListClients(func(signalDBm float64, motion *predict.Motion) {
-		snrDB := signalDBm - getNoiseDBm(s.channel)
+	s.neighborhood.ListClients(func(signalDBm float64, powerDBm uint8, motion *predict.Motion) {
+		if powerDBm != 0 { // a limit of the radiated power allows more to the smaller antenna
+			s.uplinkGainDB = float64(powerDBm) - s.radio.getPowerDBm(s.channel, reach{})
+		}
+		snrDB := s.getDownlinkSNR(signalDBm)
 		s.clientSNRDB = min(s.clientSNRDB, snrDB)
 		s.clientDistanceM = max(s.clientDistanceM, getCoveredDistance(s.neighborhood.GetMotion(), motion, s.channel, snrDB, now))
 	})
@@ -69,7 +77,7 @@ func (s *Server) measureClients(now time.Duration) {
 
 // ObserveCaller takes the signal level of a handheld's unauthenticated request for a link, and extends the reach if that needs it.
 func (s *Server) ObserveCaller(signalDBm float64) {
-	now, snrDB := s.environment.Clock.Now(), signalDBm-getNoiseDBm(s.channel)
+	now, snrDB := s.environment.Clock.Now(), s.getDownlinkSNR(signalDBm)
 	if now >= s.callerEndTime || snrDB < s.callerSNRDB {
 		s.callerSNRDB, s.callerEndTime = snrDB, max(s.callerEndTime, now+callerLifetime)
 	}
@@ -96,7 +104,7 @@ func (s *Server) BoostPower() {
 
 // updateReach does nothing while a change of channel is announced, because s.channel is then the future one.
 func (s *Server) updateReach(now time.Duration) {
-	snrDB, distanceM := s.clientSNRDB, s.clientDistanceM // the path loss is the same in both directions
+	snrDB, distanceM := s.clientSNRDB, s.clientDistanceM
 	if now < s.callerEndTime {
 		snrDB, distanceM = min(snrDB, s.callerSNRDB), max(distanceM, getMaxDistance(s.channel, s.callerSNRDB))
 	}
@@ -117,6 +125,11 @@ func (r *Roamer) selectReach(now time.Duration) reach {
 		selected.rateMask = getRateMask(r.selected.snrDB+r.radio.getPowerDBm(r.channel, selected)-r.channel.MaxPowerDBm, now < r.fallbackEndTime)
 	}
 	return selected
+}
+
+// GetPowerDBm returns the handheld's conducted power.
+func (r *Roamer) GetPowerDBm() uint8 {
+	return uint8(math.Round(r.radio.getPowerDBm(r.channel, r.reach)))
 }
 
 func (r *Roamer) setReach(selected reach) {

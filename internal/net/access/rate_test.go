@@ -21,7 +21,7 @@ func TestRateMaskHasOnlyRatesThatTheSignalBearsAndFallsBackToTheSlowest(t *testi
 }
 
 func TestDroneThatSendsMuchReducesItsPowerLess(t *testing.T) {
-	assert.EqualValues(t, 14, getBackoffDB(20, freeTransmitFraction))
+	assert.EqualValues(t, 10, getBackoffDB(16, freeTransmitFraction))
 	assert.EqualValues(t, 5, getBackoffDB(20, 0.2))
 	assert.Zero(t, getBackoffDB(20, 1))
 	assert.Zero(t, getBackoffDB(targetSNRDB-1, 0))

@@ -31,8 +31,8 @@ type Neighborhood interface {
 	GetMotion() *predict.Motion
 	// CountClients returns the number of handhelds that have a link to this drone.
 	CountClients() int
-	// ListClients calls visit with the mean signal level and the motion of each of those handhelds.
-	ListClients(visit func(signalDBm float64, motion *predict.Motion))
+	// ListClients calls visit with the mean signal level, the power or else 0, and the motion of each of those handhelds.
+	ListClients(visit func(signalDBm float64, powerDBm uint8, motion *predict.Motion))
 	// IsReachable reports whether this drone has a route to drone.
 	IsReachable(drone mesh.NodeID) bool
 }
@@ -51,8 +51,9 @@ type Server struct {
 	refusalTime time.Duration
 
 	reach reach
-	// The uplinks of the weakest client, and of the weakest handheld that has asked for a link, which counts until callerEndTime.
+	// The downlinks at full power to the weakest client, and to the weakest handheld that has asked for a link, which counts until callerEndTime.
 	clientSNRDB, callerSNRDB float64
+	uplinkGainDB             float64       // by which the latest client's power exceeds this drone's full power
 	clientDistanceM          float64       // of the farthest client
 	boostEndTime             time.Duration // mesh.Never unless a beacon has raised the power
 	callerEndTime            time.Duration
@@ -118,7 +119,9 @@ func (s *Server) sampleSurvey() {
 	previous := s.survey
 	s.survey = s.radio.Device.Survey()
 	if span := s.survey.SampledAt - previous.SampledAt; span > 0 && previous.ID == s.survey.ID {
-		s.transmitFraction += transmitWeight * (float64(s.survey.TransmitTime-previous.TransmitTime)/float64(span) - s.transmitFraction)
+		// A rise counts at once, or the queue of a quiet drone could delay its beacons.
+		transmitFraction := float64(s.survey.TransmitTime-previous.TransmitTime) / float64(span)
+		s.transmitFraction = max(transmitFraction, s.transmitFraction+transmitWeight*(transmitFraction-s.transmitFraction))
 		s.busyFraction += busyWeight * (min(float64(s.survey.BusyTime-previous.BusyTime)/float64(span), 1) - s.busyFraction)
 	}
 }

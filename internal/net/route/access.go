@@ -77,11 +77,12 @@ func (a *accessControl) reviewClients(now time.Duration) {
 // accessMarker starts a beacon that has an access part after its motion. A motion starts with 0 or 1.
 const accessMarker = 2
 
-// appendBeacon appends the node's motion, and then a drone's advertisement or a handheld's previous drone.
+// appendBeacon appends the node's motion, and then a drone's advertisement or a handheld's previous drone and power.
 func (a *accessControl) appendBeacon(buffer wire.Buffer, radioInterface link.Interface, now time.Duration) wire.Buffer {
-	if previous := a.previousDrone; previous != 0 {
+	if a.roamer != nil {
+		previous := a.previousDrone
 		a.previousDrone = 0
-		return appendMotion(buffer.Byte(accessMarker), a.GetMotion()).Node(previous)
+		return appendMotion(buffer.Byte(accessMarker), a.GetMotion()).Node(previous).Byte(a.roamer.GetPowerDBm())
 	}
 	if a.server == nil {
 		return appendMotion(buffer, a.GetMotion())
@@ -108,6 +109,7 @@ func (a *accessControl) readBeacon(reader *wire.Reader, n *neighbor, now time.Du
 		if previous := reader.Node(); a.server != nil && previous.IsDrone() {
 			a.arrivals = append(a.arrivals, arrival{n.id, previous})
 		}
+		n.powerDBm = reader.Byte()
 		return motion
 	}
 	switch a.advertisement.Decode(reader, n.id, motion); {
@@ -146,9 +148,10 @@ func (a *accessControl) GetMotion() *predict.Motion {
 func (a *accessControl) CountClients() int { return len(a.neighbors.getHandhelds()) }
 
 // ListClients implements access.Neighborhood.
-func (a *accessControl) ListClients(visit func(signalDBm float64, motion *predict.Motion)) {
+func (a *accessControl) ListClients(visit func(signalDBm float64, powerDBm uint8, motion *predict.Motion)) {
 	for _, up := range a.neighbors.getHandhelds() {
-		visit(up.GetMeanSignal(), &up.Context.(*neighbor).motion)
+		client := up.Context.(*neighbor)
+		visit(up.GetMeanSignal(), client.powerDBm, &client.motion)
 	}
 }
 

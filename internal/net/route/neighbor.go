@@ -38,6 +38,7 @@ type neighbor struct {
 	// A neighboring handheld names this drone in its beacons, and has it as its anchor.
 	isPreferred, isAnchor bool
 	epoch                 uint16 // of its latest beacon
+	powerDBm              uint8  // of its access radio; 0 if unknown
 	// isOneWay reports that the beacon of a neighboring handheld names all drones that it hears, and not this one.
 	isOneWay bool
 
