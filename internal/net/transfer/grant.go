@@ -12,8 +12,9 @@ import (
 // those of other drones. It therefore grants an upload only after a random backoff, which passes while its channel is idle.
 // See journal/upload-grants.md.
 const (
-	// maxGrantedStreams send at once. The second fills the gaps of the first, and more would only collide.
-	maxGrantedStreams = 2
+	// maxGrantedStreams send at once. They collide, so the second begins only once the first has overlapChunkCount chunks
+	// left, which cover the round trip of a grant, or has paused for maxChunkPause.
+	maxGrantedStreams, overlapChunkCount, maxChunkPause = 2, 16, 60 * time.Millisecond
 	// grantChunkCount is the size of one grant, so that a large upload takes turns with others.
 	grantChunkCount = 320
 	// grantTimeout is the silence after which a granted stream no longer keeps others waiting.
@@ -29,8 +30,6 @@ const (
 	backoffUnit = 20 * time.Millisecond
 	// A backoff passes in real time up to maxIdleBusyShare, and then slower by the power busyExponent of the idle share.
 	maxIdleBusyShare, busyExponent = 0.4, 3
-	// bulkRadioWeight discounts the busy share of a radio that carries only copies. It is an average, and so shows no idle moments.
-	bulkRadioWeight = 0.7
 
 	// The rate of granted uploads is averaged over uploadRateWindow, with priorUploadTime at priorUploadRate in bytes
 	// per second. An idle drone thus returns to that rate, and takes the upload that measures it again.
@@ -107,6 +106,13 @@ func (m *Manager) countSendingStreams(now time.Duration) (count int) {
 	return count
 }
 
+// hasRoomForGrant reports whether no stream is sending, or only one that is about to end or has paused.
+func (m *Manager) hasRoomForGrant(now time.Duration) bool {
+	return m.countSendingStreams(now) < maxGrantedStreams && !slices.ContainsFunc(m.incoming, func(i *Incoming) bool {
+		return i.isSending(now) && i.grantedCount-i.receivedCount > overlapChunkCount && now < max(i.grantedAt, i.chunkAt)+maxChunkPause
+	})
+}
+
 // grantUploads extends the grant of the first stream that waits, in its turn, and updates the averages.
 func (m *Manager) grantUploads(now time.Duration) {
 	if first := m.findFirstWaiting(now); first != nil && m.contend(first.source, now) {
@@ -132,7 +138,7 @@ type backoff struct {
 	isDrawn bool
 	// share is the random part of the window. The window may change meanwhile.
 	share float64
-	// passed is the time so far, weighted by how idle the channels were.
+	// passed is the time so far, weighted by how idle the channel was.
 	passed, countedAt time.Duration
 }
 
@@ -140,30 +146,16 @@ type backoff struct {
 func (m *Manager) contend(source mesh.NodeID, now time.Duration) bool {
 	m.environment.WakeBy(now + senseInterval)
 	m.access.addSurvey(m.network.GetChannel(source), m.uploadRate.isBusy)
-	b, copies := &m.backoff, m.senseCopyChannel()
+	b := &m.backoff
 	if !b.isDrawn {
 		*b = backoff{isDrawn: true, share: m.environment.Random.Float64()}
-	} else if elapsed := now - b.countedAt; elapsed <= mesh.IdleTickInterval && m.countSendingStreams(now) < maxGrantedStreams && !m.hasStaleCopy(now) {
-		speed := math.Pow(min(1, (1.02-max(m.access.busyShare, copies.busyShare))/(1.02-maxIdleBusyShare)), busyExponent)
+	} else if elapsed := now - b.countedAt; elapsed <= mesh.IdleTickInterval && m.hasRoomForGrant(now) && !m.hasStaleCopy(now) {
+		speed := math.Pow(min(1, (1.02-m.access.busyShare)/(1.02-maxIdleBusyShare)), busyExponent)
 		b.passed += time.Duration(float64(elapsed) * speed)
 	}
-	contention := max(m.access.contention, copies.contention)
-	window := float64(backoffUnit)*contention/(1.05-contention) + float64(m.ExtraBackoff)
+	window := float64(backoffUnit) * m.access.contention / (1.05 - m.access.contention)
 	b.countedAt, b.isDrawn = now, b.passed < 2*senseInterval+time.Duration(window*b.share) // the first survey is old
 	return !b.isDrawn
-}
-
-// senseCopyChannel returns the load of the channel that would carry the second copy of an upload.
-func (m *Manager) senseCopyChannel() channelMeter {
-	links := m.network.GetDroneLinks()
-	if index := slices.IndexFunc(links, func(link mesh.Link) bool { return link.HasBulkRadio }); index >= 0 {
-		share := bulkRadioWeight * (1 - min(1, links[index].GrantedBytesPerSecond/links[index].BytesPerSecond))
-		return channelMeter{busyShare: share, contention: share}
-	}
-	if len(links) > 0 {
-		m.mesh.addSurvey(m.network.GetChannel(links[0].Peer.ID), false)
-	}
-	return m.mesh
 }
 
 // channelMeter averages the surveys of one channel.

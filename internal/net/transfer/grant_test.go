@@ -67,14 +67,20 @@ func TestBusyChannelPostponesATurn(t *testing.T) {
 	require.Less(t, w.waitForTurn(time.Second), 4*backoffUnit)
 }
 
-func TestExtraBackoffSpacesTheTurns(t *testing.T) {
-	const turnCount, extraBackoff = 50, 400 * time.Millisecond
+func TestNextUploadBeginsShortlyBeforeThePreviousEnds(t *testing.T) {
+	const chunkCount = 200
 	w := newSharedNetwork(t)
-	w.getNode(relay).ExtraBackoff = extraBackoff
-	for range turnCount {
-		w.waitForTurn(time.Second)
-	}
-	require.InEpsilon(t, float64(turnCount*extraBackoff/2), float64(w.now), 0.25)
+	_, first := w.startGrantedStream(w.makeData(chunkCount*chunkBytes), 0)
+	w.waitForTurn(time.Second)
+	require.GreaterOrEqual(t, first.GetPrefixBytes(), (chunkCount-overlapChunkCount)*chunkBytes)
+	require.LessOrEqual(t, w.runUntil(time.Second, first.IsComplete), 4*senseInterval)
+}
+
+func TestPausedUploadLetsASecondBegin(t *testing.T) {
+	w := newSharedNetwork(t)
+	w.filter = func(payload []byte) bool { return payload[0] != typeChunk }
+	w.startGrantedStream(w.makeData(100_000), time.Second)
+	require.InDelta(t, float64(maxChunkPause), float64(w.waitForTurn(time.Second)), float64(4*senseInterval))
 }
 
 func TestSilentSendersKeepTheirTurnsOnlyForTheGrantTimeout(t *testing.T) {

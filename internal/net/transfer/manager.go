@@ -43,24 +43,22 @@ type earlyChunk struct {
 
 // Manager runs the streams of one node.
 type Manager struct {
-	environment  *mesh.Environment
-	network      mesh.Network
-	outgoing     []*Outgoing // in ascending due time
-	incoming     []*Incoming
-	early        []earlyChunk
-	scratch      wire.Buffer
-	access, mesh channelMeter
-	backoff      backoff
-	uploadRate   rateMeter
-	wasShared    bool // see IsShared
+	environment *mesh.Environment
+	network     mesh.Network
+	outgoing    []*Outgoing // in ascending due time
+	incoming    []*Incoming
+	early       []earlyChunk
+	scratch     wire.Buffer
+	access      channelMeter
+	backoff     backoff
+	uploadRate  rateMeter
+	wasShared   bool // see IsShared
 
 	monitor     mesh.Monitor  // nil without overhearing
 	recent      []recentChunk // a ring, whose newest element is at recentIndex
 	recentIndex int
 	plaintext   [chunkBytes]byte // scratch
 
-	// ExtraBackoff lengthens the window from which the backoff before each grant is drawn.
-	ExtraBackoff time.Duration
 	// DisableParity is link.Tuning.DisableParity.
 	DisableParity bool
 	// DroneBytes and HandheldBytes count the chunks exchanged with drones and with handhelds.

@@ -159,7 +159,6 @@ func (m *loadMeter) publishLoad(now, doneWork time.Duration) {
 	m.uploadPressure = min(max(m.uploadPressure*decay, float64(uploadCount)/2-1), math.MaxUint8/10.0) // both drones of a job count it
 	m.uploadRate.addReading(now, m.config.Transfers.HandheldBytes, m.listSenders())
 	m.throttle.advance(now-m.sampledAt, throttleSum/float64(1+len(m.network.GetDroneLinks())), max(m.mesh.utilization, m.access.utilization))
-	m.transfers.ExtraBackoff = m.throttle.getBackoff()
 	m.offers.decayCounts(now - m.sampledAt)
 	m.publishAt, m.sampledAt = now+loadInterval, now
 	if len(m.queue) == 0 {

@@ -13,6 +13,8 @@ const (
 	maxWaitingStarts = 128
 	// storageAllowance is the time that a start must leave, beyond its upload, for the grant, the second copy and the syncs.
 	storageAllowance = 300 * time.Millisecond
+	// airtimeOrderWeight turns the airtime of an upload into the time by which it yields to others.
+	airtimeOrderWeight = 8
 )
 
 // start is a requester's typeStart. On a shared channel it waits for the turn of its upload, and is planned only then. So a
@@ -24,14 +26,16 @@ type start struct {
 	accessLinks           []accessLink
 	seal                  transfer.Seal
 	receivedAt, expiresAt time.Duration
+	airtime               time.Duration // of the upload, at its link's rate
 }
 
-// getDueTime orders the starts. A requester that submits many jobs yields to one that submits few.
+// getDueTime orders the starts. A requester that submits many jobs yields to one that submits few, and a slow upload to fast ones.
 func (s *start) getDueTime() time.Duration {
+	dueAt := s.getStreamDueTime(s.receivedAt) + min(scaleDuration(s.airtime, airtimeOrderWeight), RefusalTimeout/4)
 	if s.isFrequent {
-		return s.getStreamDueTime(s.receivedAt) + RefusalTimeout/2
+		dueAt += RefusalTimeout / 2
 	}
-	return s.getStreamDueTime(s.receivedAt)
+	return dueAt
 }
 
 // handleStart admits or declines a job, or lets it wait for its turn.
@@ -45,6 +49,8 @@ func (w *Worker) handleStart(received *start) {
 	// A long upload is judged by its progress, so it needs only a part of uploadWithin.
 	uploadTime := min(getTransferTime(received.sizeBytes, w.transfers.GetUploadRate()), RefusalTimeout/4)
 	received.receivedAt, received.expiresAt = now, now+max(received.uploadWithin-uploadTime-storageAllowance, received.uploadWithin/4)
+	link, _ := w.network.GetLink(received.id.Requester.ID)
+	received.airtime = link.GetAirtime(received.sizeBytes)
 	w.starts = slices.DeleteFunc(w.starts, func(other *start) bool { return other.id == received.id && other.attempt <= received.attempt })
 	if len(w.starts) >= maxWaitingStarts {
 		w.declineStart(received)
@@ -72,7 +78,7 @@ func (w *Worker) serveStarts(now time.Duration) {
 		}
 		return false
 	})
-	if first == nil || !w.transfers.TakeTurn(first.id.Requester.ID, first.getDueTime()) {
+	if first == nil || now < w.bidder.throttle.getGrantTime(w.network) || !w.transfers.TakeTurn(first.id.Requester.ID, first.getDueTime()) {
 		return
 	}
 	w.starts = slices.DeleteFunc(w.starts, func(s *start) bool { return s == first })

@@ -3,32 +3,42 @@ package job
 import (
 	"math"
 	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
 )
 
-// A busy share does not show senders that disturb each other without sensing each other, so a channel can collapse at any
-// share. The time until an input is on two drones does show it. One drone has too few such measurements, so neighbors
-// average their throttles. See journal/upload-grants.md.
+// Second copies can overload the channels between drones, so a drone leaves an interval after each grant: the airtime of
+// that job's copy, times a factor that grows with the busy share of its channel. That share reacts within a second, but
+// does not show whether the channel still works. The time that copies take does, and corrects the factor. One drone has too
+// few such measurements, so neighbors average their corrections. See journal/upload-grants.md.
 const (
-	// An input is late after lateStorageTime plus its transfer at lateStorageRate, in bytes per second. It is late again after
-	// each further lateStorageTime, up to maxLateCount times.
-	lateStorageTime, lateStorageRate, maxLateCount = 450 * time.Millisecond, 700e3, 3
-	// A late input raises the throttle by lateStep, and one that is stored before that lowers it by promptStep.
-	lateStep, promptStep, maxThrottle = 1.2, 0.15, 4.5
-	// The throttle falls by busyRecovery a second, or by idleRecovery while both radios are used less than maxIdleUtilization.
+	// The factor is 1 up to maxFreeBusyShare, and then grows as the idle share falls, by the power busyExponent.
+	maxFreeBusyShare, busyExponent = 0.4, 3
+	// maxGrantInterval guarantees the job that measures the channel again.
+	maxGrantInterval = 8 * time.Second
+
+	// A copy is late once lateCopyTime and lateAirtimeFactor times its airtime have passed since the end of the upload. It
+	// is late again after each further lateCopyTime, up to maxLateCount times.
+	lateCopyTime, lateAirtimeFactor, maxLateCount = 400 * time.Millisecond, 3, 3
+	// A late copy raises the level by lateStep, and one that is stored before that lowers it by promptStep.
+	lateStep, promptStep, maxThrottle = 1.0, 0.2, 5.0
+	// The level falls by busyRecovery a second, or by idleRecovery while both radios are used less than maxIdleUtilization.
 	// It also does so once no job has come for maxStartGap, or a past fault would refuse jobs for a minute on a busy channel.
 	maxStartGap                                    = 3 * time.Second
 	busyRecovery, idleRecovery, maxIdleUtilization = 0.05, 0.7, 0.35
-	// The time constants with which the throttle approaches the mean of the neighbors'. Their statuses are old, and would hold
+	// The time constants with which the level approaches the mean of the neighbors'. Their statuses are old, and would hold
 	// back a common rise.
 	upwardMixingTime, downwardMixingTime = time.Second, 3 * time.Second
-	// throttleUnit, times the exponential of the throttle less one, lengthens the backoff before each upload.
-	throttleUnit = 15 * time.Millisecond
 )
 
-// throttle slows the grants of a drone whose inputs are stored late. Its level is a logarithm, and zero without congestion.
+// throttle spaces the grants of a drone by the cost of their copies.
 type throttle struct {
-	level    float64
+	level    float64       // the logarithm of the correction; zero without congestion
 	startGap time.Duration // since the latest start
+
+	// The latest grant, and the drone and the airtime of its copy.
+	grantedAt, copyAirtime time.Duration
+	partner                mesh.NodeID
 }
 
 func (t *throttle) addStep(step float64) { t.level = min(max(t.level+step, 0), maxThrottle) }
@@ -46,30 +56,56 @@ func (t *throttle) advance(elapsed time.Duration, neighborMean, utilization floa
 	t.addStep((neighborMean-t.level)*min(1, float64(elapsed)/float64(mixingTime)) - recovery*elapsed.Seconds())
 }
 
-func (t *throttle) getBackoff() time.Duration {
-	return scaleDuration(throttleUnit, math.Expm1(t.level))
+// getGrantTime returns the earliest time of the next grant.
+func (t *throttle) getGrantTime(network mesh.Network) time.Duration {
+	link, isLinked := network.GetLink(t.partner)
+	if !isLinked {
+		return t.grantedAt
+	}
+	return t.grantedAt + t.getInterval(&link)
+}
+
+// getInterval returns the present time between two grants, for the link that has carried the latest copy.
+func (t *throttle) getInterval(link *mesh.Link) time.Duration {
+	idleShare := max(link.GrantedBytesPerSecond, 1) / max(link.BytesPerSecond, 1)
+	factor := math.Pow(max(1, (1-maxFreeBusyShare)/idleShare), busyExponent) * math.Exp(t.level)
+	return time.Duration(min(float64(t.copyAirtime)*factor, float64(maxGrantInterval)))
 }
 
 // storageWatch is the throttle's state of an input that this drone has granted.
 type storageWatch struct {
-	lateAt    time.Duration // zero if the input is not watched
-	lateCount int
+	isWatched   bool
+	copyAirtime time.Duration
+	lateAt      time.Duration // zero until the upload is complete
+	lateCount   int
 }
 
-func (t *task) watchStorage(now time.Duration) {
-	t.storageWatch = storageWatch{lateAt: now + lateStorageTime + getTransferTime(t.sizeBytes, lateStorageRate)}
+// recordGrant takes a job whose upload begins, and whose partner is expected to overhear overheardShare of it.
+func (t *throttle) recordGrant(granted *task, network mesh.Network, overheardShare float64, now time.Duration) {
+	const minCopiedShare = 0.25 // for the job's other frames, and for the error of the prediction
+	link, isLinked := network.GetLink(granted.copy.GetPartner())
+	if !isLinked {
+		return
+	}
+	granted.storageWatch = storageWatch{isWatched: true, copyAirtime: link.GetAirtime(granted.sizeBytes)}
+	// The copy of a larger input flows while its upload takes further turns.
+	airtime := scaleDuration(link.GetAirtime(min(granted.sizeBytes, standardInputBytes)), max(1-overheardShare, minCopiedShare))
+	t.grantedAt, t.partner, t.copyAirtime = now, link.Peer.ID, airtime
 }
 
-// judgeStorage applies the step that is due for watched. An unfinished upload counts once, since its own link may be the cause.
+// judgeStorage applies the step that is due for watched.
 func (t *throttle) judgeStorage(watched *task, now time.Duration) {
 	switch w := &watched.storageWatch; {
-	case w.lateAt == 0:
+	case !w.isWatched:
 	case watched.isStored():
-		if w.lateAt = 0; w.lateCount == 0 {
+		if w.isWatched = false; w.lateCount == 0 {
 			t.addStep(-promptStep)
 		}
-	case now >= w.lateAt && w.lateCount < maxLateCount && (w.lateCount == 0 || watched.copy.IsComplete()):
+	case !watched.copy.IsComplete():
+	case w.lateAt == 0:
+		w.lateAt = now + lateCopyTime + lateAirtimeFactor*w.copyAirtime
+	case now >= w.lateAt && w.lateCount < maxLateCount:
 		t.addStep(lateStep)
-		w.lateAt, w.lateCount = now+lateStorageTime, w.lateCount+1
+		w.lateAt, w.lateCount = now+lateCopyTime, w.lateCount+1
 	}
 }

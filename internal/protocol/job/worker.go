@@ -467,7 +467,7 @@ func (w *Worker) admitJob(started *start) {
 		}
 		if plan.refusal == "" && w.transfers.IsShared(requester) {
 			w.transfers.GrantInTurn(requester, stream, upload.DueAt)
-			w.tasks.Get(id).watchStorage(now)
+			w.bidder.throttle.recordGrant(w.tasks.Get(id), w.network, p.second.overhearing.Share, now)
 		}
 		if plan.refusal == "" && p.isProbe {
 			w.bidder.uploadRate.recordProbe(now, requester)

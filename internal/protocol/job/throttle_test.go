@@ -1,0 +1,39 @@
+package job
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+)
+
+func TestGrantIntervalGrowsWithAirtimeBusyShareAndLevelUpToItsLimit(t *testing.T) {
+	getInterval := func(airtime time.Duration, busyShare, level float64) float64 {
+		return (&throttle{copyAirtime: airtime, level: level}).getInterval(&mesh.Link{BytesPerSecond: 1e6, GrantedBytesPerSecond: 1e6 * (1 - busyShare)}).Seconds()
+	}
+	const airtime = 10 * time.Millisecond
+	require.InEpsilon(t, 0.01, getInterval(airtime, 0, 0), 0.01)
+	require.InEpsilon(t, 0.08, getInterval(airtime, 0.7, 0), 0.01)
+	require.InEpsilon(t, 0.59, getInterval(airtime, 0.7, 2), 0.01)
+	require.Less(t, getInterval(airtime/100, 0.9, 0), 0.03, "a small input")
+	require.Equal(t, maxGrantInterval.Seconds(), getInterval(airtime, 1, maxThrottle))
+}
+
+func TestThrottleSpacesTheGrants(t *testing.T) {
+	s := newSharedSwarm(t, 2)
+	first := s.requireSuccess(s.submitJob(newRequest()))
+	require.Less(t, first.Timing.Placed, 50*time.Millisecond)
+	spacing := &s.drones[anchor].worker.bidder.throttle
+	spacing.grantedAt, spacing.copyAirtime = s.Now(), 400*time.Millisecond
+	require.InDelta(t, 425*time.Millisecond, s.requireSuccess(s.submitJob(newRequest())).Timing.Placed, float64(25*time.Millisecond))
+}
+
+func TestSlowUploadYieldsOnlyToStartsThatFollowSoon(t *testing.T) {
+	getDueTime := func(receivedAt, airtime time.Duration) time.Duration {
+		return (&start{specification: specification{uploadWithin: RefusalTimeout}, receivedAt: receivedAt, airtime: airtime}).getDueTime()
+	}
+	require.Less(t, getDueTime(100*time.Millisecond, 15*time.Millisecond), getDueTime(0, 40*time.Millisecond))
+	require.Less(t, getDueTime(0, time.Minute), getDueTime(RefusalTimeout/3, 0))
+}
