@@ -22,6 +22,7 @@ handhelds: [{name: team, count: 2}]
 jobs: {allow_late: true, size_kb: [{value: 50}], phases: [{per_s: 3}]}
 messages: {phases: [{per_s: 10}]}
 radio: {wifi: {profile: europe}}
+tuning: {wifi: {disable_overhearing: true}} # near drones would otherwise share one access channel
 `
 
 func newWiFiConfig(t *testing.T, events string) Config {
