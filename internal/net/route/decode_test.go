@@ -19,7 +19,7 @@ func copyRecords(from, to *directory, fromTime, toTime time.Duration) {
 	}
 }
 
-func newTestDirectory(t *testing.T) *directory {
+func newTestDirectory(t testing.TB) *directory {
 	return &newOfflineRouter(t, mesh.DroneID(0)).drone.directory
 }
 

@@ -107,3 +107,18 @@ func (r *Router) UsesLinkState() bool { return r.isShared }
 func (r *Router) HasUsableRecord(handheld mesh.NodeID) bool {
 	return r.directory.isUsable(r.directory.getLocation(handheld))
 }
+
+// GetRecordedAnchor returns the anchor in a drone's record of handheld, or 0.
+func (r *Router) GetRecordedAnchor(handheld mesh.NodeID) mesh.NodeID {
+	return r.directory.getLocation(handheld).getAnchor()
+}
+
+// CountFloodLinks returns the number of a drone's links that carry news and ordinary link lists.
+func (r *Router) CountFloodLinks() (count int) {
+	for _, n := range r.drones {
+		if n.isFloodLink {
+			count++
+		}
+	}
+	return count
+}

@@ -31,8 +31,12 @@ type wifiSwarm struct {
 }
 
 func newWiFiSwarm(t *testing.T, positions []geo.Point) *wifiSwarm {
+	return newPopulatedWiFiSwarm(t, positions, positions[:1])
+}
+
+func newPopulatedWiFiSwarm(t *testing.T, positions, handhelds []geo.Point) *wifiSwarm {
 	w := &wifiSwarm{blocked: map[dronePair]bool{}}
-	w.testSwarm = newConfiguredSwarm(t, simulator.Config{}, positions, positions[:1], "radio: {wifi: {profile: two_radio}, drone: {blockages_per_minute: 0}}")
+	w.testSwarm = newConfiguredSwarm(t, simulator.Config{}, positions, handhelds, "radio: {wifi: {profile: two_radio}, drone: {blockages_per_minute: 0}}")
 	for index := range positions {
 		w.drones = append(w.drones, drone(index))
 	}
@@ -232,4 +236,52 @@ func TestWaveReachesEveryNodeWithFewBroadcasts(t *testing.T) {
 		}
 		require.LessOrEqual(t, w.GetCounters()["route_mesh_broadcasts"], test.maxBroadcastCount, name)
 	}
+}
+
+// After a start, a crash, a restart or a partition, the news alone gives every drone the anchor of every handheld.
+func TestNewsOnTheFloodLinksReachesEveryDrone(t *testing.T) {
+	const side, handheldCount, stepCount = 4, 24, 6
+	for seed := range uint64(3) {
+		random, positions := rand.New(rand.NewPCG(seed, 0)), newSquare(side, 0.9)
+		var handhelds []geo.Point
+		for range handheldCount {
+			handhelds = append(handhelds, geo.Point{X: random.Float64(), Y: random.Float64()}.Scale(0.9*(side-1)))
+		}
+		for index := range positions {
+			positions[index] = positions[index].Add(geo.Point{X: random.Float64(), Y: random.Float64()}.Scale(0.4))
+		}
+		w, history := newPopulatedWiFiSwarm(t, positions, handhelds), fmt.Sprint("seed ", seed)
+		linkCount, floodLinkCount := 0, 0
+		for _, id := range w.drones {
+			linkCount, floodLinkCount = linkCount+len(w.getRouter(id).GetDroneLinks()), floodLinkCount+w.getRouter(id).CountFloodLinks()
+		}
+		require.Less(t, floodLinkCount, linkCount)
+		for range stepCount {
+			require.True(t, w.RunUntil(20*time.Second, func() bool { return w.hasTrueRecords(handheldCount) }), history)
+			anchor, operation := w.getRouter(w.drones[0]).GetRecordedAnchor(handheld(random.IntN(handheldCount))), random.IntN(2)
+			history += fmt.Sprintf(", operation %d on %s", operation, anchor)
+			side := map[mesh.NodeID]bool{}
+			for _, id := range w.drones {
+				side[id] = operation == 1 && random.IntN(2) == 0
+			}
+			w.setPartition(side)
+			w.Kill(anchor) // its handhelds move
+			w.Run(time.Duration(random.IntN(10000)) * time.Millisecond)
+			w.setPartition(nil)
+			w.restartNodes(anchor)
+		}
+		require.Zero(t, w.GetCounters()["route_lookups"], history)
+	}
+}
+
+func (w *wifiSwarm) hasTrueRecords(handheldCount int) bool {
+	for index := range handheldCount {
+		links := w.getRouter(handheld(index)).GetDroneLinks()
+		for _, id := range w.drones {
+			if len(links) == 0 || w.getRouter(id).GetRecordedAnchor(handheld(index)) != links[0].Peer.ID || !w.getRouter(id).HasUsableRecord(handheld(index)) {
+				return false
+			}
+		}
+	}
+	return true
 }
