@@ -64,6 +64,7 @@ type burstTransport struct {
 	// The datagrams that wait for a batch: the time of the first, their number, and the sum of their times after the first.
 	heldTime, heldOffsetSum time.Duration
 	heldCount               int
+	holdEndTime             time.Duration // see Neighbor.ShortenHold
 	deferredTime            time.Duration // by which the datagrams leave that start no frame of their own
 	bulkHeldTime            time.Duration
 	bulkSegmentCount        int
@@ -78,7 +79,7 @@ type burstTransport struct {
 }
 
 func newBurstTransport(n *Neighbor) *burstTransport {
-	return &burstTransport{Neighbor: n, policy: &holdPolicies[n.radio.kind], deferredTime: mesh.Never}
+	return &burstTransport{Neighbor: n, policy: n.radio.getHoldPolicy(), deferredTime: mesh.Never, holdEndTime: mesh.Never}
 }
 
 func (b *burstTransport) recordDatagram(class mesh.Class) {
@@ -97,6 +98,14 @@ func (b *burstTransport) recordDatagram(class mesh.Class) {
 		b.heldOffsetSum, b.heldCount = b.heldOffsetSum+now-b.heldTime, b.heldCount+1
 	}
 	b.serveBy(now)
+}
+
+// ShortenHold makes the datagrams that wait for a batch on a shared channel leave within share of the usual hold from now.
+func (n *Neighbor) ShortenHold(share float64) {
+	if b, isShared := n.transport.(*burstTransport); isShared && b.heldCount > 0 {
+		b.holdEndTime = min(b.holdEndTime, b.local.now+time.Duration(share*float64(b.radio.contention.getWait(b.policy.hold))))
+		b.serveBy(b.holdEndTime)
+	}
 }
 
 // hasBulk reports whether datagrams wait for laneBulk. Less than a packet of ClassBackground joins a batch instead.
@@ -188,7 +197,7 @@ func (b *burstTransport) fillBatchSegment(content *segment) {
 
 func (b *burstTransport) resetHolds() {
 	if !b.hasBatch() {
-		b.heldCount, b.deferredTime = 0, mesh.Never
+		b.heldCount, b.deferredTime, b.holdEndTime = 0, mesh.Never, mesh.Never
 	}
 }
 
@@ -199,7 +208,7 @@ func (b *burstTransport) getBatchTime() time.Duration {
 	case b.getMessageBacklog() >= b.policy.fullBatchBytes:
 		return b.local.now
 	case b.heldCount > 0:
-		dueTime = min(dueTime, b.heldTime+min(hold, (time.Duration(b.policy.holdsPerFrame)*hold+b.heldOffsetSum)/time.Duration(b.heldCount)))
+		dueTime = min(dueTime, b.holdEndTime, b.heldTime+min(hold, (time.Duration(b.policy.holdsPerFrame)*hold+b.heldOffsetSum)/time.Duration(b.heldCount)))
 	case dueTime == mesh.Never || b.queues[mesh.ClassControl].head != nil: // recordDatagram sees no beacon or requeued datagram
 		return b.local.now
 	}

@@ -18,8 +18,8 @@ const (
 	// uploadTailInterval is about the time in which a radio uses all attempts of one packet.
 	uploadTailInterval = 60 * time.Millisecond
 	// A link is stalled once burstStallCount probes are unanswered. On the mesh, the further ones are broadcasts: a
-	// radio would repeat a unicast eight times, and take the failures for a reason to lower its rate. On a wide channel all are,
-	// because a broadcast is louder there than the frames that could destroy it.
+	// radio would repeat a unicast eight times, and take the failures for a reason to lower its rate. On a radio that the node
+	// configures all are: a broadcast is louder than the frames of a wide channel, and no reservation of a narrow one refuses it.
 	burstStallCount = 2
 	// stalledProbeInterval bounds the time until a link that has returned is used again.
 	stalledProbeInterval = 150 * time.Millisecond
@@ -228,7 +228,7 @@ func (b *burstTransport) sendProbe() {
 	isLikelyBlocked := b.probeCount >= burstStallCount || !b.isUp && b.local.now-b.heardTime > stalledProbeInterval
 	b.local.countEvent("link_probes")
 	switch {
-	case b.radio.kind == InterfaceMesh && (isLikelyBlocked || b.local.widthsMHz[radio.RoleMesh] > baseWidthMHz):
+	case b.radio.kind == InterfaceMesh && (isLikelyBlocked || b.local.widthsMHz[radio.RoleMesh] != 0):
 		b.sendBarePacketTo(radio.BroadcastMesh, flagAckNow, laneVoice)
 	case isFirst && lanes[laneVoice].segmentCount > 0:
 		b.repeatLastSegment(&lanes[laneVoice])

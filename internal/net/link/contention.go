@@ -52,6 +52,15 @@ var holdPolicies = [interfaceCount]holdPolicy{
 	},
 }
 
+// getHoldPolicy returns the policy of r. A narrow mesh is full at a smaller busy share, which omits its reservations and hidden senders.
+func (r *radioInterface) getHoldPolicy() *holdPolicy {
+	policy := holdPolicies[r.kind]
+	if r.kind == InterfaceMesh && r.local.widthsMHz[radio.RoleMesh] == baseWidthMHz {
+		policy.hold.saturatedShare, policy.ackDelay.saturatedShare = 0.3, 0.25
+	}
+	return &policy
+}
+
 // GetContentionWindows returns the value of radio.Settings.Windows that suits the link layer's use of the access categories.
 func GetContentionWindows(role radio.Role) [radio.CategoryCount]radio.ContentionWindow {
 	if role != radio.RoleAccess {
@@ -130,9 +139,3 @@ func (e *delayEstimator) addSample(sample time.Duration, weightInverse time.Dura
 }
 
 func (e *delayEstimator) getTimeout() time.Duration { return e.mean + 4*e.deviation }
-
-// IsStallUncertain reports whether the link is on a busy 20 MHz mesh channel, where hidden senders cause most stalls.
-func (n *Neighbor) IsStallUncertain() bool {
-	const minBusyShare = 0.25
-	return n.radio.kind == InterfaceMesh && n.local.widthsMHz[radio.RoleMesh] == baseWidthMHz && n.radio.contention.busyShare > minBusyShare
-}

@@ -56,6 +56,14 @@ type address struct {
 	sequence    uint64
 }
 
+// getFirstDrone returns the origin, or its anchor if it is a handheld. That is 0 if no drone on the path has known it.
+func (e *envelope) getFirstDrone() mesh.NodeID {
+	if e.origin.ID.IsDrone() {
+		return e.origin.ID
+	}
+	return e.originLocation.getAnchor()
+}
+
 // appendHeader appends everything that precedes the body.
 func (e *envelope) appendHeader(buffer wire.Buffer, now time.Duration) wire.Buffer {
 	buffer = e.blocked.appendTo(buffer.Byte(kindRelayed).Size(len(e.blocked.getLinks())*(maxTraceLength+1) + len(e.trace)))

@@ -17,6 +17,9 @@ const (
 	// A datagram that a broken link hands back may also have arrived, so a reroute is a retry. reroutesPerRetry
 	// of them cost one token of the node's retry budget, because most of such a queue has never been transmitted.
 	reroutesPerRetry = 4
+	// On a path that is longer than maxHeldDistance, a message waits for only a share of each link's hold, so that the sum of its
+	// waits does not grow with the path. See journal/narrow-mesh.md.
+	maxHeldDistance = 15 * hopDistance
 )
 
 // query describes the datagram for which a next hop is selected.
@@ -201,7 +204,12 @@ func (f *forwarder) sendEnvelope(next *neighbor, e *envelope, class mesh.Class, 
 	if len(e.trace) > 0 { // a handheld does not know it
 		pathDistance = len(e.trace)*hopDistance + e.remaining
 	}
-	return f.enqueueDatagram(next, class, f.header, e.body, isRedundant(next, e.protocol, class, e.body, pathDistance))
+	isQueued := f.enqueueDatagram(next, class, f.header, e.body, isRedundant(next, e.protocol, class, e.body, pathDistance))
+	if f.neighbors.isShared && next.id.IsDrone() && class == mesh.ClassMessage {
+		passedDistance := f.directory.routes.getDistance(e.getFirstDrone())
+		next.link.ShortenHold(maxHeldDistance / float64(passedDistance+next.linkDistance+e.remaining))
+	}
+	return isQueued
 }
 
 // isRedundant selects the datagrams that are transmitted twice, because each lost packet costs about 20 ms.

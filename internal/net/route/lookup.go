@@ -199,10 +199,7 @@ func (d *directory) exchangeLocations(e *envelope) {
 
 // reportUnreachable tells the first drone of e's path, whose record is missing or outdated, that the destination needs a lookup.
 func (d *directory) reportUnreachable(e *envelope) {
-	drone := e.origin.ID
-	if !drone.IsDrone() {
-		drone = e.originLocation.getAnchor()
-	}
+	drone := e.getFirstDrone()
 	if drone == d.routes.self {
 		d.recordFailure(e.destination)
 	} else if drone != 0 && takeToken(d.lookups.noticeLimiter, d.environment.Clock.Now()) {

@@ -12,9 +12,6 @@ func (h *linkHandler) HandleStalled(stalled *link.Neighbor, class mesh.Class, da
 	if len(data) == 0 || data[0] != kindRelayed && data[0] >= byte(mesh.ProtocolCount) {
 		return false
 	}
-	if class != mesh.ClassUrgent && stalled.IsStallUncertain() {
-		return false // a second copy on a longer path would cause further stalls; a break still reroutes it
-	}
 	now := h.forwarder.environment.Clock.Now()
 	if class == mesh.ClassUrgent && stalled.Peer.ID.IsDrone() {
 		// An obstacle often blocks several links, which the datagram would otherwise find one after another.

@@ -31,6 +31,8 @@ const (
 	// A link costs two hops at twoHopMarginDB above that level. In a sparse swarm the level for two hops is lower: sparseMarginDB
 	// above the signal of the drone at the index sparseRank of the ranking.
 	twoHopMarginDB, sparseMarginDB, sparseRank = 0.5, 4, 2
+	// At a low power the level for two hops is minTwoHopDBm instead, because weaker links lose too many frames to hidden senders.
+	minTwoHopDBm = -76
 	// From kneeDB below the level for two hops, the cost grows only by hopsPerWeakDB, so that a path still avoids a drone that it has passed.
 	kneeDB, hopsPerWeakDB = 5.5, 2
 	// Up to maxShadowingDB of the difference between a signal and that of free space is assumed to pass, and positionWeight of it is disregarded.
@@ -155,7 +157,7 @@ func (t *topology) getDistance(h *heardDrone) int {
 // updateTwoHopLevel lowers twoHopDBm slowly while the nearest drones are far.
 func (t *topology) updateTwoHopLevel(isFirst bool) {
 	const maxStepDB = 0.1
-	level := t.referenceDBm + twoHopMarginDB
+	level := max(t.referenceDBm+twoHopMarginDB, minTwoHopDBm)
 	level = min(level, max(t.ranking[min(sparseRank, len(t.ranking)-1)].expectedDBm, minSignalDBm)+sparseMarginDB)
 	if !isFirst {
 		level = min(max(level, t.twoHopDBm-maxStepDB), t.twoHopDBm+maxStepDB)

@@ -214,14 +214,16 @@ func (u *updater) renewOwnList(now time.Duration) {
 	}
 }
 
-// floodList stores l, and queues it for the neighbors other than from. Beyond two hops, an ordinary list takes only the flood links.
+// floodList stores l, and queues it for the neighbors other than from. Beyond two hops it takes only the flood links,
+// unless it may report a break of one of them.
 func (u *updater) floodList(origin mesh.NodeID, l linkList, from *neighbor, now time.Duration) {
 	isUrgent := !u.routes.isReachable(origin) || l.isUrgent && (origin == u.routes.self || u.routes.routes[origin].distance <= maxUrgentDistance)
+	isBreak := isUrgent && u.routes.isReachable(origin)
 	if u.setList(origin, l, now); isUrgent {
 		u.urgentListTime = now
 	}
 	for _, n := range u.neighbors.drones {
-		if n != from && (isUrgent || l.isUrgent || origin == u.routes.self || origin == from.id || n.isFloodLink) {
+		if n != from && (isBreak || origin == u.routes.self || origin == from.id || n.isFloodLink) {
 			n.queueList(origin, isUrgent)
 		}
 	}
@@ -255,6 +257,7 @@ func (u *updater) runTimers(now time.Duration) {
 
 func (u *updater) sendUpdate(n *neighbor, now time.Duration) {
 	var flags byte
+	isUrgent := n.isUrgentDue && n.hasDueList
 	if u.topology.isWanted(n) {
 		flags |= flagWanted
 	}
@@ -276,6 +279,9 @@ func (u *updater) sendUpdate(n *neighbor, now time.Duration) {
 		n.needsLists, n.hasDueList = false, end < len(n.isListDue)
 		n.isUrgentDue = n.hasDueList
 		u.countEvent("route_updates")
+		if isUrgent { // changeInterval bounds these frames
+			n.link.ShortenHold(0)
+		}
 	}
 }
 

@@ -21,7 +21,7 @@ const (
 	slotsPerDrone, minBatchSlots, maxBatchSlots = 4, 32, 256
 	// The slowest rate, whose frames silence the most drones for the longest time, is used only below slowRateDBm.
 	slowRateDBm = -82
-	// From crowdedCount drones, a wide channel uses only the rates in crowdedRateMask. Rate control would otherwise choose
+	// From crowdedCount drones, the radio uses only the rates in crowdedRateMask. Rate control would otherwise choose
 	// rates at which a third of the frames are lost to other senders, and a retry costs more than a short frame's bytes.
 	crowdedCount, crowdedRateMask = 48, 0b1111
 )
@@ -79,7 +79,7 @@ func (r *meshRadio) getSettings(surroundings route.MeshSurroundings) radio.Setti
 	if surroundings.MinSignalDBm >= slowRateDBm {
 		mask &^= 1
 	}
-	if surroundings.HeardCount >= crowdedCount && settings.WidthMHz == 80 {
+	if surroundings.HeardCount >= crowdedCount {
 		mask &= crowdedRateMask
 	}
 	settings.RateMask = cmp.Or(t.RateMask, mask)
@@ -96,8 +96,8 @@ func getMeshWindows(heardCount int, isNarrow bool) [radio.CategoryCount]radio.Co
 		return radio.ContentionWindow{Min: max(minSlots, 16) - 1, Max: max(maxSlots, 64) - 1}
 	}
 	voice, video, batch := getWindow(slots/32, slots/8), getWindow(slots/8, slots), getWindow(slots, 4*slots)
-	if isNarrow { // probes and acknowledgements of hidden senders would destroy its long frames, and so cause more probes
-		voice, video, batch = getWindow(slots/4, 2*slots), getWindow(slots/2, 4*slots), getWindow(2*slots, 8*slots)
+	if isNarrow { // most failures are there due to a hidden sender, and a doubled window only starves the drones in the middle
+		voice, video, batch = getWindow(slots/16, slots/4), getWindow(slots/2, slots), getWindow(slots, slots)
 	}
 	return [...]radio.ContentionWindow{
 		radio.CategoryVoice: voice, radio.CategoryVideo: video,
