@@ -64,6 +64,8 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Which autopilot is ours, and what to send it](autopilot.md)
 - [Finding a handheld](directory.md)
 - [A directory by lookup, with news for the vicinity](directory-lookup.md)
+- [The traffic of an idle swarm on a shared channel](idle-traffic.md)
+- [The 20 MHz mesh, and the holds of long paths](narrow-mesh.md)
 - [Rates and timers from the link](measured-rates.md)
 - [A link that follows its acknowledgements](delay-window.md)
 - [Telling a queue from jitter, a delay step and a busy channel](queue-or-delay.md)
@@ -163,6 +165,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Second copies on a crowded channel](copy-slots.md)
 - [A second transport for shared channels](burst-transport.md)
 - [Maydays, urgent retries and pictures on a shared channel](maydays-on-a-shared-channel.md)
+- [Maydays by broadcast](mayday-broadcast.md)
 - [Detours around a blocked link](detours.md)
 - [Which drones become neighbors on a shared channel](mesh-topology.md)
 - [Link state on a shared channel](mesh-link-state.md)

@@ -1,0 +1,57 @@
+# The traffic of an idle swarm on a shared channel
+
+**Problem.** With 17 messages a second, the 20 MHz mesh of `wifi-europe.yaml` was 35 to 42% busy for good, and 29% of the messages were undelivered after 45 s. That channel delivers about 1.1 MB/s, summed over all hops.
+The report counts a datagram once, whatever its hops, so a temporary counter summed the hops and bytes on the mesh by protocol. All figures are single runs in virtual time, on seed 9401 unless stated.
+
+| Kind | KB/s on the mesh, before retries | Cause |
+|---|---|---|
+| News | 170 to 340 | 12 bytes for each record, to 3.6 neighbors, and 536 copies of a vicinity that lasted for up to 50 s each |
+| Registrations and answers | 110 to 330 | Three paths of seven hops, with an envelope of 70 bytes around 12 |
+| Link lists | 130 to 320 | 25 a second, over every selected link |
+| The mission log's comparisons | 100 to 260 | Every handheld within 25 s of its start, with a timeout of 1 s on a path of 2 to 5 s |
+| Duplicate keys | 12 | Left as it is. Telemetry and presence send nothing on the mesh while no console or user asks |
+
+**The need.** 40 handovers a second, at about 3 bytes each to 150 drones, are 18 KB/s. A start needs 2,500 × 150 anchors of about 1.5 bytes, or 0.6 MB. It took over 13 MB.
+
+## Steps
+
+| Step | Ready | All drones know 2,450 of 2,500 records | What it showed |
+|---|---|---|---|
+| Before | 14 s | After 60 s | |
+| News on the flood links; registrations hop by hop, without answers | 14 s | 34 s | The copies were now the largest part. Each followed a table that kept growing |
+| A copy is a snapshot in the outbox; news waits for the routes; lists on the flood links | 9 s | 2,244 after 24 s | The start still needed 2,500 × 12 bytes on each link, and a fifth of the news went by a relay |
+| Anchor lists; no positions; never by a relay; a timeout of 5 s for comparisons | 9 s | 18 s | Control frames took 236 KB/s with their retries, against 562 to 1,026 |
+
+With the comparisons spread over 62 s, and no load (seed 9403), the channel is 13.5% busy from 28 s on. Lists take 100 KB/s, comparisons 50, news 45 and registrations 25.
+**The aim of 5% is missed.** Most of the rest is frames and not bytes: 440 updates a second with their acknowledgements, 150 beacons, the probes of blocked links and 90 frames of handshakes.
+Under load the updates share the frames of messages.
+
+On links that do not interfere, `routing-study -seed 21 -duration 4s large.yaml` lost 0.015% of its datagrams instead of 0.22%, with 17 instead of 22 KB/s of control traffic for each drone.
+
+## Options that were not built
+
+| Option | Why not |
+|---|---|
+| A coarse location, such as a home drone, that changes only when its owner walks on | It would save about 35 KB/s of news, or 3% of the channel. The death of a home drone needs further states |
+| Lists that travel far only every 15 s | About 35 KB/s. A distant drone may then hold no list that names a living one, and an old list keeps a dead one reachable |
+| A tree for each anchor, from the link state | Two drones with different lists each leave a neighbor to the other, and its whole subtree misses the news. Flood links depend only on the neighbors' lists, and keep cycles |
+| Records in mesh beacons | Only the neighbors have a beacon's key |
+
+## Wrong guesses
+
+- That the directory was the only suspect. The mission log took as many hops, and appears in no table of datagrams.
+- That the news on the flood links reaches every drone. In a random test of crashes and partitions, 3 of 150 steps left up to six drones with a former anchor. Two anchor lists of one handheld do not replace each other either.
+  The former anchor forwards, so both cost only a hop. Sending a handover in full where another list may be on its way did not close the second gap, and was dropped.
+- That lists may skip a link without repair. A flood link can have failed 4 s before anybody knows, so the link that replaces it now gets the recent lists. This is from reading.
+
+The changed timing also exposed an older fault: a link that broke before its first routes were computed stayed in the list for 3 s.
+
+## The start of a large swarm
+
+The routes of 1,000 drones grew by only 90 drones a second, because each hop of a list waited for the interval of updates and then for the hold. `routing-study -mesh 0` with 400 drones, seed 41:
+
+| Option | Ready |
+|---|---|
+| Before | 12.5 s |
+| The lists of unreachable drones take only the flood links | 14.2 s |
+| **The same, and an urgent update ends the hold** | **6.4 s** |

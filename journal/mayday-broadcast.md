@@ -1,0 +1,34 @@
+# Maydays by broadcast
+
+**Problem.** The urgent p99 counts a mayday at its last recipient. It was 1.4 to 3 s, because [the flood travelled in batches](maydays-on-a-shared-channel.md), and an urgent flood's 350 frames lowered the rates of all links.
+The 2,500 unicast deliveries and their acknowledgements also took a fifth of the airtime of small frames on access. [docs/all-hands.md](../docs/all-hands.md#waves) describes the result.
+
+## Options
+
+All runs are `swarmnet simulate wifi.yaml --seed 9402` with 3,000 messages and 200 or 250 jobs a second, and 16 maydays. Times are from the sender's disk, for the median mayday and the worst.
+
+| Option | Last drone (ms) | 99% of handhelds (ms) | Urgent airtime on access |
+|---|---|---|---|
+| Before (seed 9401, 1,667 and 5,000 messages a second) | | 1,145 and 2,673 over all maydays | |
+| A wave on the mesh, 23 broadcasts; unicasts to the handhelds | 50, 85 | 140, 436 | About 1.4 frames at once |
+| Five broadcasts in each cell; unicasts after 450 ms to those without a receipt | 59, 80 | 125, 215 | 1.44 |
+| **Four of those at full power; offers after 1 s** | 52, 213 | 115, 270 | 0.78 |
+
+The worst case of the last row is a sender that took 167 ms to reach its drone. No drone missed a wave in these runs. On `wifi-europe.yaml`, 1 to 7 of 150 drones missed one while its mesh was collapsed, and had it by request, mostly within 0.7 s.
+
+A spanning tree was not built: it still has 150 urgent frames with their acknowledgements, and 20 to 40 hops, of which one is blocked most of the time. Relays chosen from the link state were not built either.
+With a hash as their rank they behave like the random wait, which needs no lists.
+
+## Wrong guesses
+
+- That broadcasts to a cell would be too lossy to replace the unicasts, since uploads collide with a quarter of the frames. Five of them missed about one handheld in each mayday, and at full power fewer.
+  They also reach a handheld that has lost its drone, or whose handshake is slow. Those made 5 of 16 maydays late with unicasts.
+- That a second mayday would be as fast as the first. It waited up to 400 ms for the interval of each client's feed. An expedited entry now skips that.
+- That a threshold for the weaker signals of Europe would bring its 112 broadcasts down to 24. It gave 105. An urgent frame waited 25 to 55 ms in those radios, so most drones had decided before they heard another.
+
+## Authentication
+
+A receiver has no session with the root, so the root signs. That costs each node one verification for each mayday. A key for each drone in the link lists would have doubled their size.
+The encryption under a key from the roster only hides the header from outsiders. The signed time bounds a replay, which would make an old mayday seem new to a handheld with a blank disk.
+
+No stored format changed. There are two new packet types on the link, and `kindOffer` now also passes between drones.

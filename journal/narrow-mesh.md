@@ -1,0 +1,46 @@
+# The 20 MHz mesh, and the holds of long paths
+
+**Problem.** Once [the idle traffic](idle-traffic.md) was small, `wifi-europe.yaml` still collapsed at 250 messages a second. The drones in the middle sensed a carrier for 45% of the time, sent for 1 to 3%, and had up to 58 KB in flight on a link.
+Reservations, which the survey omits, took most of the rest. Each failure doubled a window of 511 slots, so a frame waited about 150 ms.
+
+The figures are single runs of `routing-study -mesh RATE -duration 15s -set radio.wifi.profile=europe wifi-mesh.yaml`. Near the limit, differences under 1 s mean little.
+
+## Settings, at 1,200 datagrams a second on seed 41
+
+| Change | p99 (ms) | Frames on the air | Wait in the radio (ms) |
+|---|---|---|---|
+| Before | 7,360 | 1.32 | 129 |
+| Before, without blockages | 4,460 | 1.20 | 91 |
+| The window stays at 511 | 6,378 | 1.52 | 49 |
+| That, and stalls reroute every class | 5,292 | 1.58 | 52 |
+| That window, and links of 2.5 dB more signal | 4,938 | 1.51 | 41 |
+| That window, and the longest hold from 25% busy | 4,966 | 1.26 | 34 |
+| That window, and only MCS 1 and 2 | 4,778 | 1.35 | 33 |
+| About all of these, probes by broadcast, and a window of 255 | 3,650 | 1.26 | 15 |
+| The same with a hold of 200 ms instead of 400 | 5,634 | 1.89 | 29 |
+| The same with a hold of 700 ms, shortened in proportion to the path | 2,704 | 1.35 | 16 |
+
+Worse were 3 dB less power (8% lost), longer links (9,880 ms), only MCS 2 and 3 (9,590 ms), no RTS (9% lost at 1,600 a second), and earlier probes (no gain).
+
+## In the scenario
+
+`swarmnet simulate wifi-europe.yaml --seed 9403 --duration 24s --job-rate 15 --message-rate 250`:
+
+| Step | Message p50, p99 (ms) | Announcements, probes and custody on the mesh (KB/s) |
+|---|---|---|
+| Before | 640, 8,968 | 550 to 620 |
+| The settings | 591, 5,375 | 260 to 440 |
+| Stalls reroute every class, since they are now true | 623, 4,665 | 200 to 400 |
+| **A long path gets a share of each hold** | **509, 3,154** | 95 to 135 |
+
+The deliveries take 500 KB/s. A message that needs over 3 s causes copies and announcements, so the shorter holds did not even add airtime here.
+On `three_radio`, at 12,000 datagrams a second, a similar rule took the p99 from 1,540 to 1,396 ms for 8% more frames. **Past the limit it is harmful:** on seed 42 at 1,300 a second, the p99 rose from 5.5 s to between 6.1 and 8.6 s.
+
+## Wrong guess: that turns would remove the hidden senders
+
+Each drone released its batches only at its phase of a cycle of 200 or 300 ms, by its place on a Hilbert curve in a tile of 6 or 8 km. With RTS, 43 to 45% of the packets were still retried, against 46%, and the p99 was 5.5 to 7.7 s against 5.5 s.
+Without RTS it collapsed. The likely cause is that the longer links have only 9 to 12 dB over the noise, so the senders of the other tiles suffice to break them. The code was not kept.
+
+## What stands in the way
+
+The channel delivers 9 to 10 Mbit/s, summed over all hops, in every variant that does not collapse. 500 messages a second need about 8, the control traffic 2, and the second copies of 30 jobs 13 or more, less what the access channels take.
