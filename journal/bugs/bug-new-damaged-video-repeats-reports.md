@@ -11,3 +11,7 @@
 **Test.** `video.TestDamagedClipGivesTheSameFramesInEachDecoding`. Its first clip, at 20 frames a second, did not show the bug.
 
 **Cost.** `scan` takes 6.8 to 7.1 s instead of 3.5 to 3.6 s for one minute of 640 × 512 H.264. Larger frames were not measured.
+
+**It came back for HEVC** with ca07735a, which decodes on several threads until the decoder's first message. Of 15 HEVC clips with a few damaged bytes, three then gave other results than on one thread,
+and two of those had no message at all. One gave three results in six scans. Only H.264 and MPEG-4 now use several threads: 30 damaged H.264 clips gave the results of one thread, and so did 70 with one or two flipped bits.
+Among 49 such MPEG-4 clips the pixels were equal too; in one, an error message came one frame later. `video.TestHEVCClipIsDecodedOnOneThread` has the case.

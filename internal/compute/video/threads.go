@@ -8,12 +8,14 @@ import (
 	"io"
 	"regexp"
 	"runtime"
+	"slices"
 	"strings"
 )
 
 // Several decoder threads give the frames of one thread only until the first damage: they conceal it differently in each
 // run, and a frame's idempotency key depends on its pixels. A frame is decoded before it is announced, so every frame
 // that precedes the decoder's first message is intact. At that message, one thread decodes the clip again.
+// That holds only for decoders that report every concealment. The one for HEVC does not.
 
 // maxThreadCount bounds the decoder's memory, which is 419 MB for a 4K clip.
 const maxThreadCount = 4
@@ -23,6 +25,10 @@ var (
 	// messagePattern matches a warning, an error, or any line of a decoder or a demuxer. One that interrupts another
 	// thread's line lacks its prefix, so the usual words count too.
 	messagePattern = regexp.MustCompile(`(?i)\[(warning|error|fatal|panic)\]| @ |conceal|corrupt|error|invalid|missing`)
+	// decoderPattern matches the line that names the decoder, which precedes the first frame.
+	decoderPattern = regexp.MustCompile(`Stream #\S+ -> #\S+ \((\w+) `)
+	// threadedDecoders report every concealment.
+	threadedDecoders = []string{"h264", "mpeg4"}
 	// harmlessPattern matches the one warning of an intact clip.
 	harmlessPattern = regexp.MustCompile(`^(\[swscaler @ \w+\] )+\[warning\] deprecated pixel format used[\w ,]*\n$`)
 )
@@ -57,7 +63,7 @@ func readCleanLog(log io.Reader, announced chan<- sample) bool {
 	return readLog(clean, announced) == "" && !clean.hasMessage
 }
 
-// cleanLines reads the lines of a clip's log that matter to readLog, and ends before the first message.
+// cleanLines reads the lines of a clip's log that matter to readLog, and ends before the first message, or at a decoder that is not among threadedDecoders.
 type cleanLines struct {
 	source     *bufio.Reader
 	pending    strings.Reader
@@ -68,6 +74,9 @@ func (c *cleanLines) Read(buffer []byte) (int, error) {
 	for c.pending.Len() == 0 {
 		line, err := c.source.ReadString('\n')
 		c.hasMessage = c.hasMessage || messagePattern.MatchString(line) && !harmlessPattern.MatchString(line)
+		if decoder := decoderPattern.FindStringSubmatch(line); decoder != nil && !slices.Contains(threadedDecoders, decoder[1]) {
+			c.hasMessage = true
+		}
 		if c.hasMessage || err != nil {
 			return 0, io.EOF
 		}

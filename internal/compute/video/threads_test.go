@@ -42,6 +42,17 @@ func TestSeveralThreadsGiveTheSamplesOfOneWhereverAClipIsDamaged(t *testing.T) {
 	}
 }
 
+// A damaged byte of an HEVC clip often causes no message, and several threads then give other pixels in each run.
+func TestHEVCClipIsDecodedOnOneThread(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "a.mp4")
+	clip := samplevideo.RunFFmpeg(t, "-f", "lavfi", "-i", "testsrc2=size=320x256:rate=30:duration=1", "-c:v", "libx265", "-pix_fmt", "yuv420p", "a.mp4")
+	require.NoError(t, os.WriteFile(path, clip, 0o600))
+	require.Error(t, runDecoder(t.Context(), path, false, maxThreadCount, func(sample) { t.Error("several threads have decoded a frame") }))
+	sampleCount := 0
+	require.NoError(t, decodeSamples(t.Context(), path, false, func(sample) { sampleCount++ }))
+	require.Positive(t, sampleCount)
+}
+
 func TestAnyMessageEndsTheLogOfSeveralThreads(t *testing.T) {
 	const timestamp = "frame:1    pts:100     pts_time:0.1\nsampled=1\n"
 	for line, isClean := range map[string]bool{
