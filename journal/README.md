@@ -86,7 +86,8 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [A person as the unit of messaging](message-persons.md)
 - [A message window that counts load](message-window.md)
 - [Slowing ordinary messages, and not transmitting during the sync](message-throttle.md)
-- [End-to-end flow control on a shared channel](flow-control.md)
+- [One rule of flow control for messages](flow-control.md)
+- [Fewer bytes on each hop of a message](lean-deliveries.md)
 - [Timeouts that follow the feedback delay](feedback-delay.md)
 - [Fewer datagrams and frames for each message](postponed-copies.md)
 - [A finding travels ahead of its pictures](attachments.md)

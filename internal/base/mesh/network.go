@@ -46,6 +46,7 @@ const (
 	ProtocolCorrection // only marks custody items; their datagrams use ProtocolJob
 	// ProtocolDelivery is relayed without an end-to-end seal, which saves 27 bytes on each hop and a key agreement at both ends. Relays can
 	// read it, any drone can forge its origin, and the origin's Incarnation may be 0. It suits only what every drone may send anyway.
+	// The network changes the last byte of its payload; see EncodePathLoad.
 	ProtocolDelivery
 	ProtocolRelay
 	ProtocolCourier
@@ -85,6 +86,9 @@ type Link struct {
 	QueueDelay time.Duration
 	// Hold is the part of QueueDelay in which the datagram waits to share a frame. It is 0 unless the channel is contended.
 	Hold time.Duration
+	// BusyShare is the part of the recent time in which this node has sensed a carrier on the channel of ClassMessage.
+	// It is 0 without a survey, and on a radio that bulk data may fill.
+	BusyShare float64
 	// Timeout bounds the time from sending a ClassUrgent datagram to the neighbor's immediate answer,
 	// with retransmissions and either end's usual processor delay. Add QueueDelay for other classes.
 	Timeout time.Duration

@@ -124,6 +124,9 @@ func (b *burstTransport) describeLink(_ time.Duration, description *mesh.Link) {
 	freeRate := rate * b.getContention(b.selectBulkLane()).getFreeShare()
 	wait := b.getMeanDelay(b.selectRadio()+laneBatch)/2 + getAirtime(float64(b.GetBacklog(mesh.ClassUrgent)+b.getMessageBacklog()), freeRate)
 	description.Loss, description.BytesPerSecond, description.GrantedBytesPerSecond = b.segmentLoss, rate, freeRate
+	if !b.selectRadio().isThird() { // bulk, which yields to messages, can fill the third channel
+		description.BusyShare = b.radio.contention.busyShare
+	}
 	description.HasBulkRadio = b.selectBulkLane().isThird()
 	description.RadioBytesPerSecond = rate // a channel carries one link at a time
 	description.RoundTrip, description.QueueDelay, description.Hold = b.getMeanDelay(laneVoice), hold+wait, hold

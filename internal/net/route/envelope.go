@@ -95,6 +95,13 @@ func readEnvelope(data []byte, trace []mesh.NodeID, now time.Duration) (envelope
 	return e, reader.Err()
 }
 
+// getPayload returns what follows the address in the body.
+func (e *envelope) getPayload() []byte {
+	reader := wire.NewReader(e.body)
+	readAddress(reader)
+	return reader.Rest()
+}
+
 func (a *address) isSealed() bool { return a.protocol != mesh.ProtocolDelivery }
 
 func (a *address) appendTo(buffer wire.Buffer) wire.Buffer {
@@ -152,9 +159,7 @@ func (s *sealer) sealEnvelope(destination mesh.NodeID, protocol mesh.Protocol, p
 
 // openEnvelope decrypts the body in place and returns the payload.
 func (s *sealer) openEnvelope(e *envelope) ([]byte, error) {
-	reader := wire.NewReader(e.body)
-	readAddress(reader)
-	ciphertext := reader.Rest()
+	ciphertext := e.getPayload()
 	if !e.isSealed() && s.keyring.IsMember(e.origin.ID) {
 		return ciphertext, nil
 	}

@@ -175,7 +175,12 @@ func (f *forwarder) originateDatagram(destination mesh.NodeID, protocol mesh.Pro
 	}
 	if selected.next.id == destination {
 		f.header = f.header[:0].Byte(byte(protocol))
-		return f.enqueueDatagram(selected.next, class, f.header, payload, isRedundant(selected.next, protocol, class, payload, 0))
+		if protocol == mesh.ProtocolDelivery {
+			f.sealer.body = append(f.sealer.body[:0], payload...)
+			payload = f.sealer.body
+			raisePathLoad(payload, selected.next, now)
+		}
+		return f.enqueueDatagram(selected.next, class, f.header, payload, isRedundant(selected.next, protocol, class, payload, 0, now))
 	}
 	e, err := f.sealer.sealEnvelope(destination, protocol, payload)
 	if err != nil {
@@ -200,11 +205,14 @@ func (f *forwarder) sendEnvelope(next *neighbor, e *envelope, class mesh.Class, 
 		return false
 	}
 	f.header = e.appendHeader(f.header[:0], now)
+	if !e.isSealed() {
+		raisePathLoad(e.getPayload(), next, now)
+	}
 	pathDistance := 0
 	if len(e.trace) > 0 { // a handheld does not know it
 		pathDistance = len(e.trace)*hopDistance + e.remaining
 	}
-	isQueued := f.enqueueDatagram(next, class, f.header, e.body, isRedundant(next, e.protocol, class, e.body, pathDistance))
+	isQueued := f.enqueueDatagram(next, class, f.header, e.body, isRedundant(next, e.protocol, class, e.body, pathDistance, now))
 	if f.neighbors.isShared && next.id.IsDrone() && class == mesh.ClassMessage {
 		passedDistance := f.directory.routes.getDistance(e.getFirstDrone())
 		next.link.ShortenHold(maxHeldDistance / float64(passedDistance+next.linkDistance+e.remaining))
@@ -212,16 +220,25 @@ func (f *forwarder) sendEnvelope(next *neighbor, e *envelope, class mesh.Class, 
 	return isQueued
 }
 
+// raisePathLoad enters the load of the link to next into a payload of mesh.ProtocolDelivery.
+func raisePathLoad(payload []byte, next *neighbor, now time.Duration) {
+	if last := len(payload) - 1; last >= 0 {
+		described := next.link.Describe(now)
+		payload[last] = max(payload[last], mesh.EncodePathLoad(described.GetLoad()))
+	}
+}
+
 // isRedundant selects the datagrams that are transmitted twice, because each lost packet costs about 20 ms.
 // An urgent message always is. Where a second copy is cheap, so are the signals for which a job waits, and messages
 // on a weak link of a long path, which make up the slowest percent. See journal/job-tail.md and distance-vector.md.
-func isRedundant(next *neighbor, protocol mesh.Protocol, class mesh.Class, payload []byte, pathDistance int) bool {
+func isRedundant(next *neighbor, protocol mesh.Protocol, class mesh.Class, payload []byte, pathDistance int, now time.Duration) bool {
 	const maxBytes, minBytesPerSecond, maxStrongCost = 4 * mesh.PacketPayloadBytes, 1e6, 1.35
 	if class == mesh.ClassUrgent && (protocol == mesh.ProtocolMessage || protocol == mesh.ProtocolDelivery) {
 		return true
 	}
 	isJobSignal := class == mesh.ClassUrgent && (protocol == mesh.ProtocolJob || protocol == mesh.ProtocolCustody) && next.link.GetBytesPerSecond() >= minBytesPerSecond
-	isInTail := class == mesh.ClassMessage && pathDistance >= maxTraceLength*hopDistance && next.cost > maxStrongCost
+	isInTail := class == mesh.ClassMessage && pathDistance >= maxTraceLength*hopDistance && next.cost > maxStrongCost &&
+		!next.link.Describe(now).IsBusy // the loss may be that of a full queue
 	return (isJobSignal || isInTail) && len(payload) <= maxBytes && next.getBacklog(class) < mesh.PacketPayloadBytes && next.link.GetChannel().ID == 0
 }
 

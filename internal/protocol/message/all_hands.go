@@ -71,7 +71,7 @@ func (s *sender) publishMessage(m *outgoing) {
 		}
 		m.directPredecessors = append(m.directPredecessors, tail)
 		for earlier := tail; m.Urgent && earlier != nil && !earlier.isUrgent; earlier = earlier.previous {
-			earlier.escalatePriority()
+			earlier.escalateFor(m.isMayday() && s.needsLink(m, index) || earlier.message.custodian != 0) // its drone does not learn of m
 		}
 	}
 	if m.earlierInLog = s.logTails[m.lane]; m.earlierInLog != nil {

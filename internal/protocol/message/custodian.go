@@ -51,8 +51,8 @@ type Custodian struct {
 	held       map[ID]*heldMessage
 	blocked    ordered.Map[addressedID, struct{}] // the messages of the next mark query
 	queryTimer timer.Timer
-	throttle   throttle
 	flow       flowWindow
+	queue      admissionQueue
 
 	acknowledgedCount uint64
 	deliveryCount     int               // of the tasks of the held messages with an audience
@@ -62,10 +62,12 @@ type Custodian struct {
 // NewCustodian registers a Custodian with config.Network and config.Custody.
 func NewCustodian(config CustodianConfig) *Custodian {
 	p := newPort(config.Environment, config.Network, config.Keyring)
+	p.topology = config.Topology
 	c := &Custodian{port: p, custody: config.Custody, marks: loadMarks(config.Store), dispatcher: &dispatcher{port: p, onRevoked: (*destination).abandonTasks}, held: map[ID]*heldMessage{}, deliveryCounts: map[mesh.Peer]int{}}
 	c.loader, c.ferry = newLoader(c.dispatcher, config.Topology, config.Navigator), newFerry(c.dispatcher, c.marks, config.Topology)
 	c.marks.log = config.Log
-	c.initFlowWindow()
+	c.flow, c.queue.waiting = newFlowWindow(c.Clock.Now()), map[string]*pendingSubmission{}
+	c.queue.reviewTimer.Fire, c.queue.admitTimer.Fire = c.reviewFlow, c.admitWaiting
 	c.dispatcher.isReachable, c.dispatcher.onProbeSkipped = config.Topology.IsReachable, func() {}
 	c.dispatcher.onProbe, c.queryTimer.Fire = c.loader.handleSilence, c.queryBlocked
 	config.Custody.Register(mesh.ProtocolMessage, c)
@@ -99,7 +101,9 @@ func (c *Custodian) handleDatagram(peer mesh.Peer, payload []byte) {
 	case kind == kindSubmit:
 		c.handleSubmit(origin, reader)
 	case kind == kindReceipt:
-		c.handleReply(origin, readReceipts(reader, origin))
+		receipts, feedback := readReceipts(reader, origin)
+		c.handleFeedback(origin, feedback)
+		c.handleReply(origin, receipts)
 	case kind == kindReply:
 		c.handleReply(origin, readSummaries(reader))
 	case kind == kindProgress:
@@ -166,15 +170,13 @@ func (c *Custodian) handleSubmit(sender mesh.NodeID, reader *wire.Reader) {
 	if !e.hasAudience() && len(e.slots) == 1 {
 		item.Destination = e.slots[0].recipient
 	}
-	if !e.urgent {
-		c.throttleSubmission(e.id, len(item.Body), senderLag, waitTime)
-	}
 	submitted := &pendingSubmission{envelope: e, item: &item, queuedAt: c.Clock.Now() - min(waitTime, maxOfferAge), arrivedAt: c.Clock.Now(), isFromSharedChannel: isFromSharedChannel}
-	if isFromSharedChannel && !e.urgent {
-		c.queueSubmission(submitted)
-	} else {
+	if e.urgent {
 		c.acceptSubmission(submitted)
+		return
 	}
+	c.sampleResources(submitted, senderLag)
+	c.queueSubmission(submitted)
 }
 
 // takeCustody takes a submission, which its sender had queued at the Clock time queuedAt.
@@ -255,8 +257,7 @@ func (c *Custodian) HandleCopy(added *custody.Copy) {
 	case err != nil: // the copy is kept: a later version of the program may have written it
 		c.Counters["message_malformed"]++
 	case c.held[e.id] != nil:
-		c.held[e.id].copy = added
-		c.held[e.id].endPostponement()
+		c.held[e.id].copy, c.held[e.id].postponed = added, nil
 	default:
 		c.holdMessage(added, e)
 	}

@@ -15,8 +15,8 @@ import (
 const (
 	kindSubmit         byte = iota + 1 // sender to drone: the lag of its event loop, the age of the message, whether it is ordinary and on a shared channel, the predecessors that are not yet stored, and an envelope
 	kindRefusal                        // drone to sender: ID, cause
-	kindProgress                       // among sender and custodians: ID, partner (0 unless confirmed), bitmap of delivered recipients, throttle interval, feedback timeout
-	kindDeliver                        // holder to recipient: an offer and an envelope
+	kindProgress                       // among sender and custodians: ID, partner (0 unless confirmed), bitmap of delivered recipients, credit, feedback timeout
+	kindDeliver                        // holder to recipient: an offer, an envelope and the path load
 	kindAnnouncement                   // holder to recipient or ferry: summaries
 	kindReply                          // recipient or drone to a holder: summaries with a verdict
 	kindMarkQuery                      // holder to drones: summaries, of which they answer only those that are delivered or held
@@ -30,8 +30,8 @@ const (
 	kindRun                            // handheld to drone: its run; drone to handheld: another run of that handheld
 	kindProgressQuery                  // drone to its former partner: the ID of a message whose sender awaits a kindProgress
 	kindThirdCopy                      // custodian to sender, which returns it: the ID of a message that is on three drones
-	kindWait                           // drone to sender: the ID of a submission that waits for the flow window, and the expected wait
-	kindReceipt                        // recipient to holder: a kindReply that has only receipts
+	kindWait                           // drone to sender: the ID of a submission that waits for the flow window, the credit (0 ends the wait) and the feedback timeout
+	kindReceipt                        // recipient to holder: a kindReply that has only receipts, with the credit and the path load
 )
 
 // verdict is what a reply says of a message.
@@ -132,16 +132,21 @@ func readSummaries(reader *wire.Reader) (summaries []summary) {
 
 func (p *port) sendSummaries(destination mesh.NodeID, kind byte, summaries []summary) {
 	for part := range slices.Chunk(summaries, maxSummaryCount) {
-		isUrgent := slices.ContainsFunc(part, func(s summary) bool { return s.isUrgent })
-		switch {
-		case slices.ContainsFunc(part, func(s summary) bool { return s.verdict != verdictDelivered }):
-			p.sendDatagram(destination, isUrgent, appendSummaries(p.beginDatagram(kind), part))
-		case p.Self.ID.IsHandheld():
-			p.sendConfirmation(destination, isUrgent, appendReceipts(p.beginDatagram(kindReceipt), part))
-		default:
-			p.sendConfirmation(destination, isUrgent, appendSummaries(p.beginDatagram(kind), part))
+		isUrgent := hasUrgent(part)
+		if datagram := appendSummaries(p.beginDatagram(kind), part); hasOnlyReceipts(part) {
+			p.sendConfirmation(destination, isUrgent, datagram)
+		} else {
+			p.sendDatagram(destination, isUrgent, datagram)
 		}
 	}
+}
+
+func hasUrgent(summaries []summary) bool {
+	return slices.ContainsFunc(summaries, func(s summary) bool { return s.isUrgent })
+}
+
+func hasOnlyReceipts(summaries []summary) bool {
+	return !slices.ContainsFunc(summaries, func(s summary) bool { return s.verdict != verdictDelivered })
 }
 
 // report is the content of a kindProgress datagram.
@@ -149,19 +154,19 @@ type report struct {
 	id        ID
 	partner   mesh.NodeID
 	delivered wire.Bitmap
-	interval  time.Duration
+	credit    int // see getSenderCredit
 	// feedbackTimeout is the reporting drone's; see feedbackDelay.
 	feedbackTimeout time.Duration
 }
 
 func (p *port) sendReport(destination mesh.NodeID, isUrgent bool, r report) {
-	datagram := appendID(p.beginDatagram(kindProgress), r.id).Node(r.partner).Bytes(r.delivered).Duration(r.interval)
+	datagram := appendID(p.beginDatagram(kindProgress), r.id).Node(r.partner).Bytes(r.delivered).Size(r.credit)
 	p.sendConfirmation(destination, isUrgent, appendFeedbackTimeout(datagram, r.feedbackTimeout))
 }
 
 // readReport returns the zero report, whose ID no message has, if the datagram is malformed.
 func readReport(reader *wire.Reader) report {
-	r := report{readID(reader), reader.Node(), reader.Bytes(), reader.Duration(), readFeedbackTimeout(reader)}
+	r := report{readID(reader), reader.Node(), reader.Bytes(), reader.Size(), readFeedbackTimeout(reader)}
 	if reader.Err() != nil {
 		return report{}
 	}

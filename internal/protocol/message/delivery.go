@@ -62,22 +62,38 @@ func readDelivery(reader *wire.Reader, recipient mesh.NodeID) *envelope {
 	return e
 }
 
+// deliveryFeedback is what a kindReceipt says of the path and the recipient.
+type deliveryFeedback struct {
+	pathLoad float64 // the highest, of the latest delivery and of the receipt; see mesh.EncodePathLoad
+	credit   int     // 0 is no limit
+}
+
+// cutPathLoad returns a reader of all but the last byte of reader, and the path load in that byte.
+func cutPathLoad(reader *wire.Reader) (*wire.Reader, float64) {
+	fields := wire.NewReader(reader.Raw(max(reader.GetRemainingBytes()-1, 0)))
+	return fields, mesh.DecodePathLoad(reader.Byte())
+}
+
 // appendReceipts appends receipts whose recipient is the origin of the datagram.
-func appendReceipts(buffer wire.Buffer, receipts []summary) wire.Buffer {
+func appendReceipts(buffer wire.Buffer, receipts []summary, feedback deliveryFeedback) wire.Buffer {
+	buffer = buffer.Size(feedback.credit)
 	for _, receipt := range receipts {
 		buffer = appendID(buffer, receipt.id).Uint(receipt.id.Sequence - receipt.predecessor.Sequence)
 	}
-	return buffer
+	return buffer.Byte(mesh.EncodePathLoad(feedback.pathLoad))
 }
 
-// readReceipts reads to the end, and returns nil if any receipt is malformed.
-func readReceipts(reader *wire.Reader, recipient mesh.NodeID) (receipts []summary) {
-	for reader.More() {
-		id := readID(reader)
-		receipts = append(receipts, buildReceipt(streamID{id.Sender, recipient}, span{readSpanStart(reader, id.Sequence), id.Sequence}))
+// readReceipts reads to the end, and returns no receipt if any is malformed.
+func readReceipts(reader *wire.Reader, recipient mesh.NodeID) (receipts []summary, _ deliveryFeedback) {
+	fields, pathLoad := cutPathLoad(reader)
+	feedback := deliveryFeedback{pathLoad, fields.Size()}
+	for fields.More() {
+		id := readID(fields)
+		receipts = append(receipts, buildReceipt(streamID{id.Sender, recipient}, span{readSpanStart(fields, id.Sequence), id.Sequence}))
 	}
-	if reader.Err() != nil {
-		return nil
+	if fields.Err() != nil {
+		reader.Fail()
+		return nil, deliveryFeedback{}
 	}
-	return receipts
+	return receipts, feedback
 }

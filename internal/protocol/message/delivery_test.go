@@ -23,8 +23,8 @@ func TestDeliveryAndReceiptAddFewBytesToTheBody(t *testing.T) {
 	}
 	s.waitForState(s.sendText(0, strings.Repeat("x", bodyBytes), 1), Delivered)
 	require.Len(t, sizes, 2)
-	require.LessOrEqual(t, sizes[kindDeliver], bodyBytes+54)
-	require.LessOrEqual(t, sizes[kindReceipt], 14)
+	require.LessOrEqual(t, sizes[kindDeliver], bodyBytes+55)
+	require.LessOrEqual(t, sizes[kindReceipt], 16)
 }
 
 func TestUnsealedProtocolCarriesNoSubmission(t *testing.T) {

@@ -258,8 +258,9 @@ func (e *Endpoint) handleDatagram(origin mesh.Peer, payload []byte) {
 	case kindProgress:
 		e.sender.handleProgress(origin.ID, readReport(reader))
 	case kindWait:
-		if id, wait := readID(reader), reader.Duration(); reader.Err() == nil {
-			e.sender.handleWait(origin.ID, id, wait)
+		if id, credit, timeout := readID(reader), reader.Size(), readFeedbackTimeout(reader); reader.Err() == nil {
+			e.port.adoptFeedbackTimeout(origin.ID, timeout)
+			e.sender.handleWait(origin.ID, id, credit)
 		}
 	case kindRefusal:
 		id, cause := readID(reader), reader.Text()
@@ -267,7 +268,8 @@ func (e *Endpoint) handleDatagram(origin mesh.Peer, payload []byte) {
 			e.sender.handleRefusal(origin.ID, id, cause)
 		}
 	case kindReceipt:
-		e.sender.dispatcher.handleReply(origin.ID, readReceipts(reader, origin.ID))
+		receipts, _ := readReceipts(reader, origin.ID)
+		e.sender.dispatcher.handleReply(origin.ID, receipts)
 	case kindReply:
 		replies := e.sender.dispatcher.handleReply(origin.ID, readSummaries(reader))
 		e.receiver.handleMarks(origin.ID, replies)

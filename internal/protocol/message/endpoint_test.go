@@ -204,8 +204,8 @@ func TestTamperedEnvelopeIsNotDelivered(t *testing.T) {
 		reader := wire.NewReader(original.Payload[1:])
 		readOffer(reader) // it is the holder's
 		startIndex := len(original.Payload) - reader.GetRemainingBytes()
-		urgentFlagIndex := startIndex + 14*(len(recipients)-1) // a transport hint; the authentic flag is in the content
-		for index := startIndex; index < len(original.Payload); index++ {
+		urgentFlagIndex := startIndex + 14*(len(recipients)-1)              // a transport hint; the authentic flag is in the content
+		for index := startIndex; index < len(original.Payload)-1; index++ { // the last byte is the network's
 			tampered := original
 			tampered.Payload = bytes.Clone(original.Payload)
 			tampered.Payload[index] ^= 2

@@ -17,7 +17,7 @@ const (
 	// minSharedUrgentTimeout covers a handover or a detour on a shared channel, neither of which loses a datagram.
 	minSharedUrgentTimeout = 300 * time.Millisecond
 	// feedbackLifetime ends an estimate without new samples, so that a past congestion delays no retry.
-	feedbackLifetime = maxFeedbackTimeout
+	feedbackLifetime, sharedReportLifetime = maxFeedbackTimeout, 2 * time.Minute
 )
 
 // feedbackDelay is a node's knowledge of the time from a push to its receipt. One estimate covers all destinations, because
@@ -51,13 +51,21 @@ func (p *port) getFeedbackTimeout(isUrgent bool) time.Duration {
 	timeout := p.feedback.selectEstimate(isUrgent, now).GetTimeout()
 	if heldDelay := p.getPath().heldDelay; !isUrgent && heldDelay > 0 {
 		// Most recipients are near, so four deviations miss the farthest 4%. A shared channel delays far more than it loses.
-		timeout = max(timeout*3/2, mesh.LongPathDelayCount*heldDelay)
+		timeout = max(timeout*3/2, time.Duration(p.getPath().longPathHopCount)*heldDelay)
 	}
-	if !isUrgent && now-p.feedback.reportedAt <= feedbackLifetime {
+	if !isUrgent && p.hasReportedTimeout(now) {
 		timeout = max(timeout, p.feedback.reported)
 	}
 	return min(timeout, maxFeedbackTimeout)
 }
+
+// hasReportedTimeout keeps a drone's report longer on a shared channel, whose congestion ends the reports while it lasts.
+func (p *port) hasReportedTimeout(now time.Duration) bool {
+	age := now - p.feedback.reportedAt
+	return age <= feedbackLifetime || age <= sharedReportLifetime && p.isOnSharedChannel()
+}
+
+func (p *port) isOnSharedChannel() bool { return p.network.GetChannel(p.getPath().Peer.ID).ID != 0 }
 
 // GetFeedbackTimeout returns the measured bound on the round trip of an ordinary datagram, or 0 if nothing is measured.
 func (e *Endpoint) GetFeedbackTimeout() time.Duration { return e.port.getFeedbackTimeout(false) }
@@ -71,8 +79,8 @@ func (p *port) getTimeout() time.Duration {
 // a retry follows the first transmission into the same queues.
 func (p *port) getUrgentTimeout() time.Duration {
 	timeout := max(p.getPath().timeout/2, p.getFeedbackTimeout(true))
-	if p.network.GetChannel(p.getPath().Peer.ID).ID != 0 {
-		timeout = max(timeout, minSharedUrgentTimeout, p.getFeedbackTimeout(false)/urgentSpeedup)
+	if p.isOnSharedChannel() {
+		timeout = max(timeout, minSharedUrgentTimeout, min(p.getFeedbackTimeout(false)/urgentSpeedup, 2*minSharedUrgentTimeout))
 	}
 	return timeout
 }
@@ -95,7 +103,7 @@ func (p *port) adoptFeedbackTimeout(origin mesh.NodeID, timeout time.Duration) {
 	if !origin.IsDrone() || timeout == 0 {
 		return
 	}
-	if now-f.reportedAt <= feedbackLifetime {
+	if p.hasReportedTimeout(now) {
 		timeout = max(timeout, f.reported-max(f.reported/8, (now-f.reportedAt)/2))
 	}
 	f.reported, f.reportedAt = min(timeout, maxFeedbackTimeout), now

@@ -29,9 +29,9 @@ type heldMessage struct {
 	*envelope
 	custodian         *Custodian
 	copy              *custody.Copy // nil while it is postponed
-	postponed         *postponedCopy
-	tasks             []*heldTask // of the recipients that neither have the message nor are revoked
-	delivered         wire.Bitmap // by recipient index
+	postponed         *custody.Item // the submission while it has no copy
+	tasks             []*heldTask   // of the recipients that neither have the message nor are revoked
+	delivered         wire.Bitmap   // by recipient index
 	hasDeliveries     bool
 	hasRevocations    bool
 	isSenderWaiting   bool // the sender submitted the message here and has not been acknowledged
@@ -147,6 +147,9 @@ func (h *heldMessage) handleConfirmed(confirmed *custody.Copy) {
 			t.isBackup = true
 		}
 	}
+	if c := h.custodian; c.getPath().heldDelay == 0 { // elsewhere only a receipt shows that the shared channel is free again
+		c.leaveWindow(c.queue.admitted.Get(h.id))
+	}
 	if h.isSenderWaiting {
 		h.custodian.timers.ScheduleAfter(&h.reportTimer, 0)
 	} else if h.hasDeliveries && len(h.tasks) > 0 {
@@ -178,15 +181,15 @@ func (h *heldMessage) dropMessage() {
 	}
 	c.timers.Cancel(&h.reportTimer)
 	h.cancelThirdCopyNotice()
-	h.endPostponement()
-	c.releaseSlots(h.id, len(h.tasks) == 0)
+	h.postponed = nil
+	c.endAdmission(h.id)
 	delete(c.held, h.id)
 	h.countDeliveries(-len(h.tasks))
 }
 
 func (h *heldMessage) sendReport(destination, partner mesh.NodeID) {
 	c := h.custodian
-	c.sendReport(destination, h.urgent && destination.IsHandheld(), report{h.id, partner, h.delivered, c.throttle.getInterval(c.Clock.Now()), c.getFeedbackTimeout(false)})
+	c.sendReport(destination, h.urgent && destination.IsHandheld(), report{h.id, partner, h.delivered, c.getSenderCredit(), c.getFeedbackTimeout(false)})
 }
 
 // reportProgress tells the sender what is stored and delivered, and releases a copy that no recipient waits for.

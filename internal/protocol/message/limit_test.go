@@ -86,7 +86,9 @@ func TestNewSendersAndUrgentMessagesStayWithinTheBoundsOfOpenDeliveries(t *testi
 			e := &envelope{id: id, urgent: load.isUrgent, audience: appendRanges(nil, team), isUnicast: true}
 			s.drones[0].handleDatagram(id.Sender, e.appendTo(wire.Buffer{kindSubmit}.Duration(0).Duration(0).Bool(false).Size(0)))
 		}
-		s.waitUntil("the partner has every copy", func() bool { return s.drones[1].GetHeldCount() == s.drones[0].GetHeldCount() })
+		s.waitUntil("the partner has every copy", func() bool {
+			return len(s.drones[0].queue.waiting) == 0 && s.drones[1].GetHeldCount() == s.drones[0].GetHeldCount()
+		})
 		for _, drone := range s.drones {
 			require.LessOrEqual(t, drone.deliveryCount, load.maxDeliveryCount, "load %+v", load)
 			require.Greater(t, drone.deliveryCount, load.maxDeliveryCount-enrolledCount, "load %+v", load)

@@ -21,7 +21,7 @@ type link struct {
 }
 
 // addLink appends m to the stream of its recipient at index. The sender delivers an ordinary message to another
-// handheld only as a backup, and not before it is submitted, because that would bypass the throttle.
+// handheld only as a backup, and not before it is submitted, because that would bypass the flow window.
 func (s *sender) addLink(m *outgoing, index int) {
 	l := &link{task: task{id: m.id, recipient: m.recipients[index], sizeBytes: len(m.Body), isUrgent: m.Urgent, isMayday: m.isMayday()}, sender: s, message: m, index: index}
 	l.previous, s.tails[l.getStreamKey()], m.links = s.tails[l.getStreamKey()], l, append(m.links, l)
@@ -30,7 +30,7 @@ func (s *sender) addLink(m *outgoing, index int) {
 	}
 	// The dispatcher would escalate only the messages of this ID.Sender.
 	for earlier := l.previous; m.Urgent && earlier != nil && !earlier.isUrgent; earlier = earlier.previous {
-		earlier.escalatePriority()
+		earlier.escalateFor(m.isMayday())
 	}
 	dueAt := s.Clock.Now()
 	switch {
@@ -39,6 +39,19 @@ func (s *sender) addLink(m *outgoing, index int) {
 		l.isBackup, dueAt = true, mesh.Never
 	}
 	s.dispatcher.addTask(&l.task, l, dueAt)
+}
+
+// escalateFor makes l urgent, because an urgent message waits for it. If l goes to a drone in reach, that drone delivers it, so the
+// sender does so at once only if isDirect. Only a mayday is worth a second transmission of all its predecessors.
+func (l *link) escalateFor(isDirect bool) {
+	s, earlier := l.sender, l.message
+	_, isLinked := s.network.GetLink(earlier.custodian)
+	if isDirect || !l.isBackup || earlier.state != Queued || earlier.failureCount > 0 || earlier.custodian != 0 && !isLinked || !s.hasCoverage() {
+		l.escalatePriority()
+		return
+	}
+	l.isUrgent = true
+	l.setDueTime(min(l.dueAt, s.Clock.Now()+senderTimeoutCount*s.getUrgentTimeout()))
 }
 
 // resumeBackups lets the sender deliver m itself, if its custodians have not done so after a while.

@@ -1,6 +1,7 @@
 package message
 
 import (
+	"math"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
@@ -39,8 +40,10 @@ type port struct {
 	path            pathEstimate
 	feedback        feedbackDelay
 	revocationCount int
+	meshCongestedAt time.Duration      // by a drone's flowWindow, on a contended mesh
 	log             *allhands.Endpoint // nil on a drone
 	courier         *courier.Endpoint  // nil on a drone
+	topology        Topology           // nil on a handheld
 }
 
 // pathEstimate describes a path of several hops from this node, by its own links to drones.
@@ -48,17 +51,23 @@ type pathEstimate struct {
 	mesh.Link               // the fastest link
 	timeout   time.Duration // for a small datagram and its reply
 	heldDelay time.Duration // see mesh.GetHeldDelay
-	expiresAt time.Duration
+	// longPathHopCount is the length of a round trip across the swarm. A handheld does not know it.
+	longPathHopCount int
+	expiresAt        time.Duration
 }
 
 func newPort(environment *mesh.Environment, network Network, keyring *identity.Keyring) *port {
 	path := pathEstimate{Link: mesh.Link{BytesPerSecond: 1e6}, timeout: minPathTimeout, expiresAt: environment.Clock.Now()}
-	return &port{Environment: environment, timers: mesh.NewTimers(environment), network: network, keyring: keyring, path: path}
+	return &port{Environment: environment, timers: mesh.NewTimers(environment), network: network, keyring: keyring, path: path, meshCongestedAt: path.expiresAt - congestionMemory}
 }
 
 func (p *port) getPath() *pathEstimate {
 	if now := p.Clock.Now(); now >= p.path.expiresAt {
 		p.path.expiresAt = now + pathLifetime
+		if p.path.longPathHopCount = mesh.LongPathDelayCount; p.topology != nil {
+			droneCount, _ := p.topology.GetDirectorySize()
+			p.path.longPathHopCount = max(int(2*math.Sqrt(float64(droneCount))), mesh.LongPathDelayCount)
+		}
 		links := p.network.GetDroneLinks()
 		if len(links) > 0 {
 			p.path.heldDelay = mesh.GetHeldDelay(links)
@@ -76,6 +85,9 @@ func (p *port) getPath() *pathEstimate {
 	}
 	return &p.path
 }
+
+// isMeshCongested reports that a missing answer is probably in a queue, which a retry would only lengthen.
+func (p *port) isMeshCongested() bool { return p.Clock.Now()-p.meshCongestedAt < congestionMemory }
 
 func (p *port) hasCoverage() bool { return len(p.network.GetDroneLinks()) > 0 }
 

@@ -3,20 +3,13 @@ package message
 import (
 	"time"
 
-	"github.com/vuhara/swarmnet/internal/base/timer"
 	"github.com/vuhara/swarmnet/internal/protocol/custody"
 )
 
 // On a contended mesh, most receipts arrive before a second copy would be confirmed. The drone therefore first delivers an ordinary
-// message from memory, and takes it into custody only if no receipt has come after maxCopyDelay. Until then it confirms
+// message from memory, and takes it into custody only if its receipt is overdue; see reviewAdmitted. Until then it confirms
 // nothing but deliveries, so the message stays Queued and its sender remains responsible. See journal/postponed-copies.md.
 const maxCopyDelay = 3 * time.Second
-
-// postponedCopy is the submission of a heldMessage that has no copy yet.
-type postponedCopy struct {
-	item  *custody.Item
-	timer timer.Timer
-}
 
 // canPostponeCopy reports whether the first submission of an ordinary message is likely to get a prompt receipt.
 func (c *Custodian) canPostponeCopy(e *envelope, item *custody.Item) bool {
@@ -40,20 +33,18 @@ func (c *Custodian) findPostponed(itemID string) *heldMessage {
 func (c *Custodian) postponeCopy(e *envelope, item *custody.Item, queuedAt time.Duration) {
 	c.Counters["message_copies_postponed"]++
 	h := c.holdMessage(nil, e)
-	h.provenance, h.postponed = provenance{queuedAt, true}, &postponedCopy{item: item}
-	h.postponed.timer.Fire = h.createCopy
-	c.timers.ScheduleAfter(&h.postponed.timer, min(c.getTimeout(), maxCopyDelay))
+	h.provenance, h.postponed = provenance{queuedAt, true}, item
+}
+
+// getCopyDelay returns the least time for which a receipt is awaited.
+func (c *Custodian) getCopyDelay() time.Duration {
+	if c.getPath().heldDelay == 0 {
+		return maxCopyDelay
+	}
+	return min(c.getTimeout(), maxCopyDelay)
 }
 
 // createCopy takes a postponed message into custody.
 func (h *heldMessage) createCopy() {
-	h.custodian.takeCustody(h.envelope, h.postponed.item, h.createdBy)
-}
-
-// endPostponement is called when h gets a copy or is dropped.
-func (h *heldMessage) endPostponement() {
-	if h.postponed != nil {
-		h.custodian.timers.Cancel(&h.postponed.timer)
-		h.postponed = nil
-	}
+	h.custodian.takeCustody(h.envelope, h.postponed, h.createdBy)
 }

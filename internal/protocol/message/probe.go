@@ -25,6 +25,15 @@ const (
 	probeRankCount
 )
 
+// leakyBucket holds work, measured in time, that drains as the clock advances.
+type leakyBucket struct{ level, updatedAt time.Duration }
+
+// addWork adds cost, which may be 0, and returns the new level.
+func (b *leakyBucket) addWork(now, cost time.Duration) time.Duration {
+	b.level, b.updatedAt = max(b.level-max(now-b.updatedAt, 0), 0)+cost, now
+	return b.level
+}
+
 // reachability is what a holder knows of whether a destination answers.
 type reachability struct {
 	isAwaited    bool          // a transmission has had no reply of any kind
@@ -58,6 +67,9 @@ func (t *destination) awaitReply() {
 // getRetrySpacing returns the mean interval of a node's unanswered ordinary retries on a contended channel, and otherwise 0.
 // The node's retry budget alone would let them fill a mesh on which every datagram is late.
 func (d *dispatcher) getRetrySpacing() time.Duration {
+	if d.isMeshCongested() {
+		return maxRetryInterval
+	}
 	if delay := d.getPath().heldDelay; delay == 0 || d.Self.ID.IsDrone() {
 		return delay
 	}

@@ -19,6 +19,7 @@ type receiver struct {
 	inbox      *inbox
 	arrivals   reorderBuffer
 	requests   requestWindow
+	inflow     inflow
 	replies    ordered.Map[mesh.NodeID, []summary] // by holder, to be sent in this tick
 	replyTimer timer.Timer
 	startedAt  time.Duration
@@ -31,16 +32,19 @@ type receiver struct {
 func newReceiver(p *port, box *inbox) *receiver {
 	r := &receiver{port: p, inbox: box, startedAt: p.Clock.Now(), requests: requestWindow{window: newWindow(p)}, buildRepeatBody: getOriginalBody}
 	r.requests.timer.Fire, r.requests.expiryTimer.Fire, r.replyTimer.Fire = r.requestMessages, r.expireRequests, r.sendReplies
+	r.inflow = newInflow(r.startedAt)
 	r.diskLoss = diskLoss{startCounter: p.Run.Counter, lostSpans: map[mesh.Peer]spanSet{}}
 	r.checks.isStarted, r.checks.queryTimer.Fire, r.checks.retryTimer.Fire = map[mesh.Peer]bool{}, r.sendChecks, r.retryChecked
 	return r
 }
 
 func (r *receiver) handleDelivery(origin replyTarget, reader *wire.Reader) error {
-	offered, e := readOffer(reader), readDelivery(reader, r.Self.ID)
-	if reader.Err() != nil {
+	fields, pathLoad := cutPathLoad(reader)
+	offered, e := readOffer(fields), readDelivery(fields, r.Self.ID)
+	if fields.Err() != nil {
 		return wire.ErrMalformed
 	}
+	r.recordDelivery(origin.id, deliverySample{pathLoad, offered.age})
 	r.adoptFeedbackTimeout(origin.id, offered.feedbackTimeout)
 	return r.takeEnvelope(origin, e, offered, false)
 }
@@ -282,6 +286,10 @@ func (r *receiver) queueReply(holder mesh.NodeID, reply summary) {
 func (r *receiver) sendReplies() {
 	for holder, replies := range r.replies.All() {
 		r.replies.Delete(holder)
-		r.sendSummaries(holder, kindReply, replies)
+		if hasOnlyReceipts(replies) && len(replies) <= maxSummaryCount {
+			r.sendConfirmation(holder, hasUrgent(replies), appendReceipts(r.beginDatagram(kindReceipt), replies, r.getFeedback(holder)))
+		} else {
+			r.sendSummaries(holder, kindReply, replies)
+		}
 	}
 }

@@ -46,7 +46,7 @@ func newSender(p *port, box *outbox, received *inbox) *sender {
 	s := &sender{port: p, outbox: box, inbox: received, receiptFloodAt: p.Clock.Now(), tails: map[streamKey]*link{}, logTails: map[string]*outgoing{}, buildNotice: buildNoNotice, buildLossNotice: buildNoNotice}
 	s.dispatcher = &dispatcher{port: p, isReachable: s.directory.isReachable, onProbe: s.queryCustodian, onProbeSkipped: s.queryDirectory, onRevoked: s.settleRevoked}
 	s.uplink.timer.Fire, s.uplink.refusedUntil, s.directory.nextAt = s.submitWaiting, p.Clock.Now(), p.Clock.Now()
-	s.uplink.flow.waitEndedAt = p.Clock.Now() - waitMemory
+	s.uplink.senderCredit = senderCredit{credit: initialSenderCredit, waitedAt: p.Clock.Now() - congestionMemory}
 	s.uplink.ordinary.window, s.uplink.urgent.window = newWindow(p), newWindow(p)
 	s.runs = runAnnouncer{port: p, store: box.store, answeredAt: mesh.Never}
 	s.buildRepeatBody, s.directAt = getOriginalBody, p.Clock.Now()
@@ -129,7 +129,7 @@ func (s *sender) handleProgress(drone mesh.NodeID, progress report) {
 		return
 	}
 	s.adoptFeedbackTimeout(drone, progress.feedbackTimeout)
-	s.uplink.pacer.setInterval(s.Clock.Now(), progress.interval)
+	s.uplink.setCredit(progress.credit)
 	if progress.partner.IsDrone() && progress.partner != drone && m.state == Queued && m.submissionState != submissionHeld {
 		s.handleAcknowledgement(m, drone, progress.partner)
 	}

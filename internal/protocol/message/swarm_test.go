@@ -310,7 +310,7 @@ func getEnvelopeID(datagram harness.Datagram) ID {
 	if kind := getKind(datagram); kind != kindDeliver {
 		return ID{}
 	}
-	reader := wire.NewReader(datagram.Payload[1:])
+	reader := wire.NewReader(datagram.Payload[1 : len(datagram.Payload)-1])
 	readOffer(reader)
 	return readDelivery(reader, datagram.Destination).id
 }

@@ -131,11 +131,11 @@ func (t *task) endPush() {
 	t.pushedBytes = 0
 }
 
-// tryPush transmits a small message unasked, and reports whether it did. It does so once, and twice for
-// an urgent one that is first in its stream. A silent destination gets only a few urgent ones.
+// tryPush transmits a small message unasked, and reports whether it did. It does so once, and twice for the first of a stream
+// if that is urgent, or if a contended mesh would make a request take seconds. A silent destination gets only a few urgent ones.
 func (t *task) tryPush(rank int, isSilent bool) bool {
 	target := t.destination
-	isEligible := t.attemptCount == 0 || t.attemptCount == 1 && t.isUrgent && rank == 0
+	isEligible := t.attemptCount == 0 || t.attemptCount == 1 && rank == 0 && (t.isUrgent || t.pushedAt != 0 && target.getPath().heldDelay > 0 && target.Self.ID.IsDrone() && !target.isMeshCongested())
 	if isSilent {
 		isEligible = t.attemptCount == 0 && t.isUrgent && rank < urgentPushRank
 	}
@@ -156,7 +156,7 @@ func (t *task) transmitMessage(isUrgent bool) {
 	target, e := t.destination, t.payload.getEnvelope()
 	if e != nil {
 		target.Counters["message_transmissions"]++
-		target.sendDatagram(target.id, isUrgent, e.appendDelivery(target.addFeedbackTimeout(t.payload.getOffer()).appendTo(target.beginDatagram(kindDeliver)), target.id))
+		target.sendDatagram(target.id, isUrgent, e.appendDelivery(target.addFeedbackTimeout(t.payload.getOffer()).appendTo(target.beginDatagram(kindDeliver)), target.id).Byte(0))
 	}
 	t.recordAttempt()
 }

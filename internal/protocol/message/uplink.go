@@ -26,9 +26,8 @@ const (
 type uplink struct {
 	ordinary, urgent submissionQueue
 	timer            timer.Timer
-	pacer            pacer
-	flow             flowState
-	refusedUntil     time.Duration // refusalLifetime after a drone last had no capacity for an urgent submission
+	senderCredit
+	refusedUntil time.Duration // refusalLifetime after a drone last had no capacity for an urgent submission
 }
 
 type submissionQueue struct {
@@ -66,8 +65,8 @@ type submission struct {
 	failureCount         int
 	timeoutCount         int // the failures that were not refusals
 	isCustodyUnavailable bool
-	allowsPostponement   bool          // the latest submission let the drone postpone it and its copy
-	reportedWait         time.Duration // by the drone at which it waits, or 0
+	allowsPostponement   bool // the latest submission let the drone postpone it and its copy
+	isWaitReported       bool // by the drone at which it waits
 }
 
 func (m *outgoing) getChargeBytes() int { return len(m.Body) + summaryBytes*(1+len(m.Recipients)) }
@@ -80,7 +79,7 @@ func (s *sender) setSubmissionState(m *outgoing, state submissionState) {
 	case submissionInFlight:
 		m.queue.endFlight(m.flight)
 		if m.queue == &s.uplink.ordinary {
-			s.endFlow(m)
+			s.uplink.inFlightCount, m.isWaitReported = s.uplink.inFlightCount-1, false
 		}
 		if m.queue.waiting.Len() > 0 {
 			s.timers.ScheduleWithin(&s.uplink.timer, 0)
@@ -137,6 +136,7 @@ func (m *outgoing) isSmallAndUrgent() bool { return m.Urgent && fitsUrgentClass(
 // submitWaiting sends the waiting messages that the window has capacity for.
 func (s *sender) submitWaiting() {
 	if !s.hasCoverage() {
+		s.uplink.credit = min(s.uplink.credit, initialSenderCredit)
 		s.timers.ScheduleAfter(&s.uplink.timer, mesh.IdleTickInterval)
 		return
 	}
@@ -150,7 +150,7 @@ func (s *sender) submitWaiting() {
 				s.timers.ScheduleWithin(&s.uplink.timer, mesh.TickInterval)
 				break
 			}
-			if !m.isUrgent && (!s.isFlowOpen() || !s.acquireToken()) {
+			if !m.isUrgent && !s.hasCredit() {
 				break
 			}
 			if !s.submitMessage(m) {
@@ -159,16 +159,6 @@ func (s *sender) submitWaiting() {
 			}
 		}
 	}
-}
-
-// acquireToken reports whether the drones' throttle lets an ordinary message be submitted now.
-func (s *sender) acquireToken() bool {
-	delay := s.uplink.pacer.acquireToken(s.Clock.Now())
-	if delay > 0 {
-		s.Counters["message_throttled"]++
-		s.timers.ScheduleWithin(&s.uplink.timer, delay)
-	}
-	return delay == 0
 }
 
 // canPipeline reports whether one drone has just been sent all of predecessors. It is then the only one that
@@ -208,7 +198,7 @@ func (s *sender) submitMessage(m *outgoing) bool {
 	s.Counters["message_submissions"]++
 	s.setSubmissionState(m, submissionInFlight)
 	if m.queue == &s.uplink.ordinary {
-		s.uplink.flow.inFlightCount++
+		s.uplink.inFlightCount++
 	}
 	m.queue.beginFlight(&m.flight, m.custodian, m.getChargeBytes(), m.isUrgent)
 	s.startSubmitTimer(m)
@@ -250,7 +240,9 @@ func (s *sender) handleSubmitTimer(m *outgoing) {
 	}
 	// A datagram whose link broke has been rerouted, and may still arrive.
 	timeout, isInOnlyLink := s.getPath().timeout, false
-	if link, isLinked := s.network.GetLink(m.custodian); isLinked && link.UpTime <= m.flight.startedAt {
+	link, isLinked := s.network.GetLink(m.custodian)
+	isSameLink := isLinked && link.UpTime <= m.flight.startedAt
+	if isSameLink {
 		timeout = max(timeout, 2*link.Timeout)
 		if !m.isUrgent || link.IsBusy {
 			timeout *= linkedTimeoutFactor
@@ -263,7 +255,11 @@ func (s *sender) handleSubmitTimer(m *outgoing) {
 		timeout = max(timeout, min(s.getFeedbackTimeout(false), maxPathTimeout)) // the drone is at most a few hops away
 	}
 	if m.allowsPostponement {
-		timeout += slowCopyDelay + 2*m.reportedWait
+		timeout += slowCopyDelay
+	}
+	if m.isWaitReported {
+		s.reviewWait(m, isSameLink)
+		return
 	}
 	if isInOnlyLink || s.Clock.Now()-m.timedFrom < min(timeout<<min(m.failureCount/2, 4), max(timeout, maxRetryInterval)) {
 		s.timers.ScheduleAfter(&m.submitTimer, s.getPath().timeout/2)
@@ -300,7 +296,7 @@ func (s *sender) failSubmission(m *outgoing, delay time.Duration) {
 	s.timers.ScheduleAfter(&m.submitTimer, delay)
 	s.blockSuccessors(m)
 	// Failures for lack of coverage say nothing about the drones, and congestion is no reason to add traffic.
-	isCongested := s.uplink.pacer.isActive(s.Clock.Now()) || s.getPath().heldDelay > 0 && m.failureCount == m.timeoutCount && m.timeoutCount <= contendedTimeoutCount
+	isCongested := s.Clock.Now()-s.uplink.waitedAt < congestionMemory || s.getPath().heldDelay > 0 && m.failureCount == m.timeoutCount && m.timeoutCount <= contendedTimeoutCount
 	if linkCount := len(s.network.GetDroneLinks()); linkCount > 0 && m.failureCount >= min(2, linkCount) && !isCongested {
 		s.deliverWithoutCustody(m)
 	}

@@ -232,6 +232,7 @@ func TestCarrierTakesUrgentMessagesToADroneAfterTheirSenderIsLost(t *testing.T) 
 
 	f.Restart(scenario.DiskSame, victim)
 	f.Restart(scenario.DiskSame, getTunnelHandheld(1)) // submits its parcels again
+	f.waitUntil(5*time.Second, "release", func() bool { return f.GetHandheld(getTunnelHandheld(1)).Messages.GetCarriedCount() == 0 })
 	f.finish()
 	f.requireDeliveredOnce(earlier, urgent, later)
 	assert.Zero(t, f.GetHandheld(getTunnelHandheld(1)).Messages.GetCarriedCount())

@@ -1,0 +1,126 @@
+package message
+
+import (
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+)
+
+// A credit is a number of ordinary messages that may be unanswered. A recipient whose deliveries meet queues states one in its
+// receipts, for each drone. A drone states one in its reports, for each sender. See journal/flow-control.md.
+const (
+	// A sender starts with initialSenderCredit after each lack of coverage, when all its neighbors have backlogs too.
+	minSenderCredit, initialSenderCredit = 2, 16
+	// maxReportedWait is how long a congested shared channel explains the lack of an answer.
+	maxReportedWait = 20 * time.Second
+)
+
+// senderCredit is the sender's knowledge of its drone's window.
+type senderCredit struct {
+	credit, inFlightCount int           // of the ordinary submissions
+	waitedAt              time.Duration // of the latest kindWait
+}
+
+// setCredit takes a drone's credit. It rises gradually, because the sender's drones may disagree.
+func (c *senderCredit) setCredit(credit int) {
+	c.credit = max(min(credit, c.credit+2), minSenderCredit)
+}
+
+// getSenderCredit divides two windows among the senders that wait, so that one is ready while the other is on its way.
+func (c *Custodian) getSenderCredit() int {
+	return int(2 * c.flow.limit / float64(max(c.queue.senders.Len(), 1)))
+}
+
+// handleWait takes a drone's report that the submission of the message id waits there, or with a credit of 0 that it no longer does.
+func (s *sender) handleWait(drone mesh.NodeID, id ID, credit int) {
+	m := s.findOpen(id)
+	if m == nil || m.submissionState != submissionInFlight || drone != m.custodian || m.queue != &s.uplink.ordinary {
+		return
+	}
+	if credit == 0 {
+		m.isWaitReported = false
+		return
+	}
+	s.uplink.setCredit(credit)
+	m.isWaitReported, m.timedFrom, s.uplink.waitedAt = true, s.Clock.Now(), s.Clock.Now()
+	for _, l := range m.links {
+		if l.isBackup && l.attemptCount == 0 && !l.isUrgent {
+			l.dueAt = mesh.Never // its own delivery would bypass the window; resumeBackups follows the drone's next answer
+		}
+	}
+}
+
+// hasCredit reports whether an ordinary message may be submitted now.
+func (s *sender) hasCredit() bool {
+	if s.uplink.inFlightCount >= s.uplink.credit {
+		s.Counters["message_throttled"]++
+		return false // the end of a flight resumes the submissions
+	}
+	// A collapsed access channel carries no report either.
+	if links := s.network.GetDroneLinks(); len(links) == 1 && links[0].Hold > 0 && s.network.HasUnacknowledged(links[0].Peer.ID, mesh.ClassMessage, s.Clock.Now()-maxPathTimeout/2) {
+		s.timers.ScheduleWithin(&s.uplink.timer, progressInterval)
+		return false
+	}
+	return true
+}
+
+// recipientCredit is a drone's knowledge of one recipient.
+type recipientCredit struct {
+	admittedCount int
+	isOverdue     bool // see recordOverdue
+	credit        int  // 0 is no limit
+	expiresAt     time.Duration
+}
+
+func (q *admissionQueue) countAdmitted(recipient mesh.NodeID, delta int) {
+	known := q.recipients.Get(recipient)
+	if known == nil {
+		known = &recipientCredit{}
+		q.recipients.Set(recipient, known)
+	}
+	known.admittedCount += delta
+}
+
+func (q *admissionQueue) expireCredits(now time.Duration) {
+	for recipient, known := range q.recipients.All() {
+		if now >= known.expiresAt {
+			known.credit = 0
+		}
+		if known.credit == 0 && known.admittedCount == 0 {
+			q.recipients.Delete(recipient)
+		}
+	}
+}
+
+func (c *Custodian) hasRecipientCredit(s *pendingSubmission) bool {
+	known := c.queue.recipients.Get(s.item.Destination)
+	return known == nil || known.credit == 0 || known.admittedCount < known.credit
+}
+
+// handleFeedback takes that of a receipt. A credit lapses with the receipts, so that the messages to a recipient that has left get stored.
+func (c *Custodian) handleFeedback(recipient mesh.NodeID, received deliveryFeedback) {
+	// The prompt receipts of the drone's own handhelds would hide a collapse of the mesh.
+	if _, isLinked := c.network.GetLink(recipient); !isLinked || received.pathLoad > c.flow.pathLoad || c.flow.usedCount <= 1 {
+		c.recordPathLoad(received.pathLoad)
+	}
+	if known := c.queue.recipients.Get(recipient); known != nil {
+		known.isOverdue = false
+		known.credit, known.expiresAt = received.credit, c.Clock.Now()+max(c.getTimeout(), time.Second)
+	}
+}
+
+// reviewWait submits m again if its wait has lasted too long, or the link has ended. The drone has then dropped it, or has left with it.
+func (s *sender) reviewWait(m *outgoing, isSameLink bool) {
+	timeout := slowCopyDelay
+	if m.allowsPostponement {
+		timeout += maxReportedWait
+	}
+	if isSameLink && s.Clock.Now()-m.timedFrom < timeout {
+		s.timers.ScheduleAfter(&m.submitTimer, s.getPath().timeout)
+		return
+	}
+	s.uplink.waitedAt = s.Clock.Now()
+	s.resumeBackups(m)
+	s.restartSubmission(m)
+	s.blockSuccessors(m)
+}

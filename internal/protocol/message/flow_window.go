@@ -1,0 +1,201 @@
+package message
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+)
+
+// One rule limits ordinary messages. A drone lets a window of them be on their way. The window shrinks while they meet congestion,
+// but not below a guaranteed rate, and otherwise grows. admission.go applies it, and credit.go passes it on to the
+// senders, so that a backlog stays on their disks. See journal/flow-control.md.
+const (
+	// idleWindow is the size, in messages, from which a window starts.
+	idleWindow     = 24
+	reviewInterval = 250 * time.Millisecond
+	// In a round trip, the window changes by pathGain times the error of the paths' load, and falls by at most maxDecrease.
+	// fastGain applies while they are congested, or have long been free.
+	pathGain, fastGain, maxDecrease = 0.6, 2, 0.4
+	// In the time t after the congestion of a processor or a radio, the window grows by at most the factor exp((t/growthTime)²).
+	// Backlogs would renew the congestion if they were released together.
+	growthTime = 5500 * time.Millisecond
+	// congestionMemory is how long a congested resource determines the guaranteed rate.
+	congestionMemory = 5 * time.Second
+
+	// A processor is congested beyond maxLag, where it begins to shed jobs.
+	maxLag = 40 * time.Millisecond
+	// A radio is congested when it carries transfers, and a new one would get less than minGrantedShare of its link.
+	minGrantedShare = 0.25
+
+	// Messages keep guaranteedPerSecond on a congested processor or path, which is 1.5 times a drone's peak load.
+	guaranteedPerSecond = 50
+	// Beyond maxGuaranteedRoundTrip the rate falls, so that the queues of a collapsed mesh drain.
+	maxGuaranteedRoundTrip = 2 * time.Second
+	// They keep maxRadioShare of a congested radio, which a busy command post needs. The share falls to minRadioShare as their wait
+	// at the sender rises to backlogAge, because a backlog is late at either share, and jobs need the rest.
+	minRadioShare, maxRadioShare = 0.05, 0.1
+	backlogAge                   = time.Second
+	// On a shared mesh channel, up to maxContenderCount drones divide meshShare of it, and a message takes meanHopCount hops.
+	maxContenderCount, meshShare, meanHopCount = 60, 0.025, 4
+)
+
+// resource is something that can be congested.
+type resource int
+
+const (
+	resourceProcessor resource = iota
+	resourceRadio
+	resourcePaths
+	resourceCount
+)
+
+// flowWindow holds the number of ordinary messages that a drone may have on their way.
+type flowWindow struct {
+	limit                float64
+	usedCount, peakCount int           // peakCount is since the latest review
+	roundTrip            time.Duration // the smoothed time for which a message counts
+	nextAt               time.Duration // before which a small window admits none
+	congestedAt          [resourceCount]time.Duration
+	// costSeconds is the smoothed time that one message takes at the rate which each resource guarantees.
+	costSeconds [resourceCount]float64
+	pathLoad    float64 // smoothed
+}
+
+func newFlowWindow(now time.Duration) flowWindow {
+	w := flowWindow{limit: idleWindow, nextAt: now}
+	for index := range w.congestedAt {
+		w.congestedAt[index], w.costSeconds[index] = now-time.Hour, 1.0/guaranteedPerSecond
+	}
+	return w
+}
+
+func (w *flowWindow) getCalmTime(now time.Duration) time.Duration {
+	return now - max(w.congestedAt[resourceProcessor], w.congestedAt[resourceRadio], w.congestedAt[resourcePaths])
+}
+
+// getLimit returns the window, or what the guaranteed rate needs if that is more.
+func (w *flowWindow) getLimit(now time.Duration) float64 {
+	var costSeconds float64
+	for index, congestedAt := range w.congestedAt {
+		if now-congestedAt < congestionMemory {
+			costSeconds = max(costSeconds, w.costSeconds[index])
+		}
+	}
+	if costSeconds == 0 {
+		return max(w.limit, 1)
+	}
+	return max(w.limit, min(max(w.roundTrip, mesh.TickInterval), maxGuaranteedRoundTrip).Seconds()/costSeconds)
+}
+
+// getDelay returns 0 if a message may start now, and mesh.Never if another must end first.
+func (w *flowWindow) getDelay(now time.Duration) time.Duration {
+	if float64(w.usedCount) >= w.getLimit(now) {
+		return mesh.Never
+	}
+	return max(w.nextAt-now, 0)
+}
+
+// beginMessage spaces the messages of a small window, whose rounding would otherwise raise the rate.
+func (w *flowWindow) beginMessage(now time.Duration) {
+	const minUnpacedLimit = 4
+	w.usedCount++
+	w.peakCount = max(w.peakCount, w.usedCount)
+	if limit := w.getLimit(now); limit < minUnpacedLimit {
+		w.nextAt = min(max(w.nextAt, now-w.roundTrip)+time.Duration(min(float64(w.roundTrip)/limit, float64(time.Hour))), now+congestionMemory)
+	}
+}
+
+// endMessage takes a message that has counted for elapsed. In a round trip, the window changes in proportion to the error of pathLoad.
+// It grows only while half of it is in use.
+func (w *flowWindow) endMessage(now, elapsed time.Duration) {
+	w.roundTrip = cmp.Or(w.roundTrip, elapsed)
+	w.roundTrip += (elapsed - w.roundTrip) / 16
+	gain := pathGain
+	if now-w.congestedAt[resourcePaths] > 2*congestionMemory || w.pathLoad > 1 {
+		gain = fastGain
+	}
+	calmTime := now - max(w.congestedAt[resourceProcessor], w.congestedAt[resourceRadio])
+	maxIncrease := min(2*max(w.roundTrip, mesh.TickInterval).Seconds()*calmTime.Seconds()/(growthTime.Seconds()*growthTime.Seconds()), 1)
+	if change := min(max(gain*(1-w.pathLoad), -maxDecrease), maxIncrease); change < 0 || 2*float64(w.peakCount) >= w.limit {
+		w.limit = max(w.limit+change, 0)
+	}
+	w.usedCount--
+}
+
+// recordPathLoad takes the mesh.Link.GetLoad of a path. One blocked link counts as little as a congested one.
+func (w *flowWindow) recordPathLoad(now time.Duration, load float64) {
+	const maxLoad = 2
+	if w.pathLoad += (min(load, maxLoad) - w.pathLoad) / 8; w.pathLoad > 1 {
+		w.congestedAt[resourcePaths] = now
+	}
+}
+
+// recordCost takes the time of a message at the rate that congested guarantees.
+func (w *flowWindow) recordCost(congested resource, now time.Duration, costSeconds float64) {
+	if now-w.congestedAt[congested] >= congestionMemory {
+		w.costSeconds[congested] = costSeconds
+	}
+	w.costSeconds[congested] += (costSeconds - w.costSeconds[congested]) / 16
+}
+
+// adaptLimit is called once in each reviewInterval, and reports whether there was congestion.
+func (w *flowWindow) adaptLimit(now time.Duration, hasWaiting bool) (isCongested bool) {
+	peak, calmTime := float64(w.peakCount), w.getCalmTime(now)
+	switch {
+	case now-max(w.congestedAt[resourceProcessor], w.congestedAt[resourceRadio]) <= reviewInterval:
+		w.limit = min(w.limit, 1.25*peak+1) / 2
+	case calmTime <= reviewInterval:
+		w.limit = min(w.limit, 1.25*peak+1)
+	case calmTime >= congestionMemory && !hasWaiting:
+		w.limit = max(min(w.limit, 4*peak), 0.85*w.limit, idleWindow)
+	}
+	if w.usedCount == 0 { // no receipt will correct it
+		w.pathLoad *= 0.85
+	}
+	w.limit, w.peakCount = w.getLimit(now), w.usedCount
+	return calmTime <= reviewInterval
+}
+
+func (c *Custodian) recordPathLoad(load float64) {
+	if c.flow.recordPathLoad(c.Clock.Now(), load); c.getPath().heldDelay > 0 {
+		c.meshCongestedAt = c.flow.congestedAt[resourcePaths]
+	}
+}
+
+func isCongested(link *mesh.Link) bool {
+	return !link.HasNoTransfers && link.GrantedBytesPerSecond < minGrantedShare*link.BytesPerSecond
+}
+
+// sampleResources checks the resources that an ordinary submission takes. Successive ones sample the mesh links in turn, because
+// their partners and routes are not yet known. One copy fills such a link, so it counts only while the drone sheds jobs.
+func (c *Custodian) sampleResources(s *pendingSubmission, senderLag time.Duration) {
+	w, now, sizeBytes := &c.flow, c.Clock.Now(), float64(len(s.item.Body))
+	if max(senderLag, c.GetSustainedLag()) > maxLag {
+		w.congestedAt[resourceProcessor] = now
+	}
+	var radioSeconds float64
+	if access, _ := c.network.GetLink(s.item.Origin); isCongested(&access) { // a rerouted submission has no link
+		radioSeconds = sizeBytes / max(access.RadioBytesPerSecond, 1)
+	}
+	if links := c.network.GetDroneLinks(); len(links) > 0 {
+		sampled, pathSeconds := &links[s.envelope.id.Sequence%uint64(len(links))], 1.0/guaranteedPerSecond
+		airSeconds := (sizeBytes + summaryBytes) / max(sampled.RadioBytesPerSecond, 1)
+		if c.network.GetChannel(sampled.Peer.ID).ID != 0 {
+			droneCount, _ := c.topology.GetDirectorySize()
+			pathSeconds = max(pathSeconds, airSeconds*meanHopCount*float64(min(droneCount, maxContenderCount))/meshShare)
+		}
+		w.recordCost(resourcePaths, now, pathSeconds)
+		if sampled.Hold > 0 && sampled.GetLoad() > 1 { // the receipts would show that only seconds later
+			c.recordPathLoad(sampled.GetLoad())
+		}
+		if c.JobShedShare > 0 && isCongested(sampled) {
+			radioSeconds = max(radioSeconds, airSeconds)
+		}
+	}
+	if radioSeconds > 0 {
+		share := maxRadioShare - (maxRadioShare-minRadioShare)*min((now-s.queuedAt).Seconds()/backlogAge.Seconds(), 1)
+		w.recordCost(resourceRadio, now, radioSeconds/share)
+		w.congestedAt[resourceRadio] = now
+	}
+}
