@@ -33,7 +33,8 @@ function getSettings(id) {
   return { radio: { listen, mesh_peers: dronePeers, access_peers: HANDHELDS.map(getRadioAddress) }, ...location };
 }
 
-export async function startFieldSwarm() {
+// extraSettings holds further keys of the configuration, by device. Such a device may start with a fault, since its peer is absent.
+export async function startFieldSwarm(extraSettings = {}) {
   const directory = mkdtempSync(join(tmpdir(), "swarmnet-field-"));
   const binary = buildBinary(directory);
   execFileSync("sh", ["-ec", NETWORK_SCRIPT]);
@@ -42,18 +43,19 @@ export async function startFieldSwarm() {
   const startProcess = (args, options) => spawn("ip", ["netns", "exec", "swarm", ...args], { ...options, stdio: "ignore" });
   runCommand("operator", "init", "--origin", `${ORIGIN.latitude},${ORIGIN.longitude}`, "--drones", "3", "--handhelds", "2", "--command-posts", "2");
   const startNode = (id) => {
-    writeFileSync(join(directory, `${id}.yaml`), JSON.stringify({ id, data_directory: id, ...getSettings(id) }));
+    writeFileSync(join(directory, `${id}.yaml`), JSON.stringify({ id, data_directory: id, ...getSettings(id), ...extraSettings[id] }));
     return startProcess([binary, DRONES.includes(id) ? "drone" : "handhelds", "--config", `${id}.yaml`], getOptions(id));
   };
   const nodes = Object.fromEntries([...DRONES, ...HANDHELDS].map((id) => [id, startNode(id)]));
   const killProcess = (child) => child.kill("SIGKILL") && once(child, "exit");
-  const awaitReady = (id) => waitUntil(`${id} is ready`, () => fetch(`http://${HOST}:${getPort(id)}/healthz`).then(({ ok }) => ok, () => false));
+  const awaitReady = (id) => waitUntil(`${id} is ready`, () => fetch(`http://${HOST}:${getPort(id)}/healthz`)
+    .then(async (response) => response.ok || (id in extraSettings && (await response.json()).status === "faulty"), () => false));
   const setBatteryPercent = (percent) => writeFileSync(join(directory, "battery"), String(percent));
   setBatteryPercent(87);
   const autopilot = startProcess(["python3", "-B", "-c", AUTOPILOT_SCRIPT, join(directory, "battery")], { cwd: join(import.meta.dirname, "../independent") });
   for (const id of HANDHELDS) await awaitReady(id);
   return {
-    directory, runCommand, setBatteryPercent,
+    directory, runCommand, startProcess, setBatteryPercent,
     getEndpoint: (id) => ({ url: `https://${HOST}:${getPort(id)}`, token: readFileSync(join(directory, id, "api.token"), "utf8").trim() }),
     signalDrones: (signal) => DRONES.forEach((id) => nodes[id].kill(signal)),
     signalNode: (id, signal) => nodes[id].kill(signal),

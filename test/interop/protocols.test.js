@@ -1,11 +1,14 @@
-// Third-party clients against a running swarm: node-cot for the TAK gateway, eventsource for the inbox stream.
+// Third-party clients against a running swarm: node-cot and node-tak for the TAK gateway, eventsource for the inbox stream.
 
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { basename, join } from "node:path";
 import { after, test } from "node:test";
 import { connect } from "node:tls";
 import CoT, { DataPackage, DirectChat } from "@tak-ps/node-cot";
+import TAK from "@tak-ps/node-tak";
 import { EventSource } from "eventsource";
 import { getImagePath, startSwarm, waitUntil } from "./swarm.js";
 
@@ -71,6 +74,21 @@ test("node-cot exchanges positions, chat, markers and emergencies", async (conte
     first.send(createPoint("first-9-1-1", { type }));
     assert.equal((await second.expect(type)).id, "swarmnet-h0-9-1-1");
   }
+});
+
+test("node-tak connects with a data package's certificate, and exchanges chat with the API", async (context) => {
+  const { host, port, pfx, passphrase } = await readConnectionOptions(swarm.takPackagePaths[1]);
+  const pem = execFileSync("openssl", ["pkcs12", "-legacy", "-nodes", "-passin", `pass:${passphrase}`], { input: pfx });
+  const client = await TAK.connect("third", new URL(`ssl://${host}:${port}`), { cert: pem, key: pem });
+  context.after(() => client.destroy());
+  const remarks = [];
+  client.on("cot", (event) => remarks.push(event.to_geojson().properties.remarks));
+  await once(client, "ping");
+
+  client.write([new DirectChat({ from: { uid: "third", callsign: "third" }, to: { uid: "swarmnet-h14", callsign: "h14" }, messageId: "m2", message: "from node-tak" })]);
+  await waitUntil("h14 has the chat", async () => (await swarm.request("/v1/handhelds/h14/inbox")).deliveries.some(({ text }) => text === "from node-tak"));
+  await swarm.deliverMessage("h14", { to: ["h1"], text: "to node-tak" }, 30);
+  await waitUntil("node-tak has the answer", () => remarks.includes("to node-tak"));
 });
 
 test("eventsource resumes the inbox without loss or repetition", async (context) => {
