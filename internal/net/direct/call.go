@@ -118,12 +118,13 @@ func (n *Network) considerAnswer(c *candidate) {
 	if c.cost == 0 && n.uplink.HopCount == 1 {
 		n.host.ProbeDrones() // they may have failed together, and an idle link shows that only after seconds
 	}
-	switch {
+	// A linked handheld that calls without a path has restarted, or has lost the link.
+	switch isLinked := n.routes[c.id].hopCount == 1 && c.cost > 0; {
 	case n.answerTime != mesh.Never && c.cost > 0 && c.cost <= n.uplink.cost:
 		if n.answerCount++; n.answerCount >= sufficientAnswerCount {
 			n.answerTime = mesh.Never
 		}
-	case n.answerTime == mesh.Never && isImprovement(n.uplink.cost, c.linkCost, c.cost) && !n.isFull() && n.routes[c.id].hopCount != 1:
+	case n.answerTime == mesh.Never && isImprovement(n.uplink.cost, c.linkCost, c.cost) && !n.isFull() && !isLinked:
 		// The strong answer first, so that they are not the ones to be dropped.
 		delay := n.drawDelay(maxAnswerDelay/2) + maxAnswerDelay/2*time.Duration(c.linkCost-minLinkCost)/(maxLinkCost-minLinkCost)
 		n.answerTime, n.answerCount = max(n.now, n.sentTime+minCallInterval)+delay, 0

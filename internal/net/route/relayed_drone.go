@@ -82,8 +82,8 @@ func (s *relayServer) handleJoin(origin mesh.Peer, reader *wire.Reader) {
 	r.Send(origin.ID, mesh.ProtocolRelay, joinClass, appendMotion(answer, r.locator.getMotion(now)))
 }
 
-// findHandheld returns the relayed link to id and the link to its gateway, or nil. A newer record of id ends it. It takes
-// precedence over a link to id itself, which then works in at most one direction.
+// findHandheld returns the relayed link to id and the link to its gateway, or nil. A later epoch of id ends it. It takes
+// precedence over an earlier link to id itself, which then works in at most one direction.
 func (s *relayServer) findHandheld(id mesh.NodeID) (*relayedHandheld, *neighbor) {
 	if s == nil || s.handhelds.Len() == 0 {
 		return nil, nil
@@ -93,8 +93,11 @@ func (s *relayServer) findHandheld(id mesh.NodeID) (*relayedHandheld, *neighbor)
 		return nil, nil
 	}
 	known, gateway := r.directory.getLocation(id), r.getNeighbor(h.gateway)
-	if gateway == nil || known.epoch != h.epoch || known.getAnchor() != r.environment.Self.ID || !r.sealer.keyring.IsMember(id) {
+	if gateway == nil || known.getEpochLead(location{time: known.time, epoch: h.epoch}) > 0 || !r.sealer.keyring.IsMember(id) {
 		return nil, nil
+	}
+	if own := r.getNeighbor(id); own != nil && own.link.Peer != h.end.Peer && own.link.GetHeardTime() > h.end.AnsweredTime && own.isAnchor {
+		return nil, nil // it has restarted
 	}
 	return h, gateway
 }

@@ -89,7 +89,7 @@ func (r *Router) GetLink(id mesh.NodeID) (mesh.Link, bool) {
 // GetHandheldLinks returns a drone's working and relayed links to handhelds, in ascending ID order.
 func (r *Router) GetHandheldLinks() []mesh.Link {
 	links := r.neighborTable.GetHandheldLinks()
-	for _, peer := range r.relayServer.appendAnchored(nil) {
+	for _, peer := range r.ListRelayed() {
 		relayed, _ := r.GetLink(peer.ID)
 		index, isFound := slices.BinarySearchFunc(links, peer.ID, func(link mesh.Link, id mesh.NodeID) int { return cmp.Compare(link.Peer.ID, id) })
 		if !isFound {
@@ -98,6 +98,15 @@ func (r *Router) GetHandheldLinks() []mesh.Link {
 		links[index] = relayed
 	}
 	return links
+}
+
+// ListRelayed returns the handhelds that have a relayed link to this drone.
+func (r *Router) ListRelayed() []mesh.Peer { return r.relayServer.appendAnchored(nil) }
+
+// IsAnchorOf is neighborTable.IsAnchorOf, and holds for a handheld with a relayed link too.
+func (r *Router) IsAnchorOf(handheld mesh.NodeID) bool {
+	relayed, _ := r.relayServer.findHandheld(handheld)
+	return relayed != nil || r.neighborTable.IsAnchorOf(handheld)
 }
 
 // IsUnheardBy is neighborTable.IsUnheardBy, except for a handheld with a relayed link.

@@ -46,6 +46,8 @@ type Network interface {
 	mesh.Network
 	IsReachable(id mesh.NodeID) bool
 	IsAnchorOf(handheld mesh.NodeID) bool
+	// ListRelayed returns the handhelds whose anchor this drone is through other handhelds.
+	ListRelayed() []mesh.Peer
 	GetDirectorySize() (droneCount, handheldCount int)
 }
 
@@ -104,7 +106,10 @@ func (d *Detector) Tick() {
 	}
 	d.nextPollTime = now + linkPollInterval
 	for _, neighbor := range d.config.Links.GetNeighbors() {
-		d.recordIncarnation(neighbor, now)
+		d.recordIncarnation(neighbor.Peer, neighbor.GetHeardTime(), now)
+	}
+	for _, peer := range d.config.Network.ListRelayed() {
+		d.recordIncarnation(peer, now, now)
 	}
 	if now >= d.nextReportTime {
 		d.nextReportTime = now + d.getReportInterval()
@@ -118,8 +123,8 @@ func (d *Detector) getReportInterval() time.Duration {
 }
 
 // recordIncarnation extends the trace of a link, and sends it to an incarnation that has returned.
-func (d *Detector) recordIncarnation(neighbor *link.Neighbor, now time.Duration) {
-	peer, previous := neighbor.Peer, d.traces[neighbor.Peer.ID]
+func (d *Detector) recordIncarnation(peer mesh.Peer, heardTime, now time.Duration) {
+	previous := d.traces[peer.ID]
 	trace := previous.incarnations
 	if len(trace) == 0 || trace[len(trace)-1] != peer.Incarnation {
 		faultDuration := previous.heardTime + faultIntervalCount*minReportInterval - now
@@ -128,7 +133,7 @@ func (d *Detector) recordIncarnation(neighbor *link.Neighbor, now time.Duration)
 		}
 		trace = append(trace[max(0, len(trace)+1-maxTraceLength):], peer.Incarnation)
 	}
-	d.traces[peer.ID] = linkTrace{trace, neighbor.GetHeardTime()}
+	d.traces[peer.ID] = linkTrace{trace, heardTime}
 }
 
 // findWitness returns the reachable drone with the lowest ID other than excluded, which is not this drone.
@@ -150,6 +155,9 @@ func (d *Detector) sendReports() {
 		case id.IsDrone() || !id.IsCamera() && d.config.Network.IsAnchorOf(id):
 			report = report.Node(id).Uint(tag)
 		}
+	}
+	for _, peer := range d.config.Network.ListRelayed() {
+		report = report.Node(peer.ID).Uint(uint64(peer.Incarnation & tagMask))
 	}
 	if len(report) > 1 {
 		d.sendDatagram(witness, report)
@@ -201,7 +209,7 @@ func (d *Detector) recordSighting(subject mesh.NodeID, current sighting) {
 func (d *Detector) handleProbe(p probe) {
 	environment := d.config.Environment
 	if p.subject != environment.Self.ID {
-		if d.config.Links.GetNeighbor(p.subject) != nil {
+		if _, isLinked := d.config.Network.GetLink(p.subject); isLinked {
 			d.sendProbe(p.subject, p)
 		}
 		return

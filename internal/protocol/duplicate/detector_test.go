@@ -31,11 +31,12 @@ type testSwarm struct {
 // testDevice is a node with its radio, which loses 5% of the packets, and a navigator without a fix.
 type testDevice struct {
 	*harness.Node
-	swarm    *testSwarm
-	stack    *assembly.Stack
-	column   int
-	isPaused bool
-	packets  []radio.Packet
+	swarm     *testSwarm
+	stack     *assembly.Stack
+	column    int
+	isPaused  bool
+	isIndoors bool // it hears only handhelds
+	packets   []radio.Packet
 }
 
 func (*testDevice) GetFix() geo.Fix { return geo.Fix{} }
@@ -49,7 +50,8 @@ func (d *testDevice) Send(destination radio.Address, data []byte, _ radio.Markin
 			maxDistance, broadcast = 1, radio.BroadcastMesh
 		}
 		isInRange := receiver != d && receiver.Process.IsRunning() && max(receiver.column-d.column, d.column-receiver.column) <= maxDistance
-		if isInRange && (destination == broadcast || destination == radio.Address(index)) && d.Environment.Random.Float64() >= 0.05 {
+		isBlocked := d.isIndoors && receiver.Environment.Self.ID.IsDrone() || receiver.isIndoors && d.Environment.Self.ID.IsDrone()
+		if isInRange && !isBlocked && (destination == broadcast || destination == radio.Address(index)) && d.Environment.Random.Float64() >= 0.05 {
 			receiver.packets = append(receiver.packets, radio.Packet{Source: radio.Address(slices.Index(d.swarm.devices, d)), Data: bytes.Clone(data)})
 		}
 	}
@@ -65,7 +67,7 @@ func (d *testDevice) Poll(receive func(radio.Packet)) {
 func (d *testDevice) hasFault() bool { return d.Environment.Faults[duplicate.FaultName] != "" }
 
 func newTestSwarm(t *testing.T, seed uint64) *testSwarm {
-	mission, err := identity.GenerateMission(seed, identity.ListDevices(2*columnCount, 1))
+	mission, err := identity.GenerateMission(seed, identity.ListDevices(2*columnCount, 2))
 	require.NoError(t, err)
 	s := &testSwarm{t: t, world: harness.NewWorld(seed), mission: mission}
 	for index := range 2 * columnCount {
@@ -137,6 +139,18 @@ func TestBothDevicesOfOneKeyHaveTheFaultUntilOneStops(t *testing.T) {
 				require.Equal(t, 2, s.countFaults())
 			})
 		}
+	}
+}
+
+func TestDeviceBehindARelayHasTheFaultToo(t *testing.T) {
+	for _, column := range []int{1, 5} {
+		s := newTestSwarm(t, 1)
+		original := s.findDevice(mesh.HandheldID(0))
+		original.isIndoors = column == 1 // both then join through one relay
+		s.startDevice(mesh.HandheldID(1), column)
+		copied := s.startDevice(mesh.HandheldID(0), column)
+		copied.isIndoors = true
+		require.True(t, s.runUntil(time.Minute, func() bool { return original.hasFault() && copied.hasFault() }), "column %d", column)
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/history"
+	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/model/scenario"
 )
 
@@ -120,6 +121,14 @@ func TestDirectLinksRecoverFromARestartOfEachRelay(t *testing.T) {
 		f.waitForDelivery(2*directLimit, down, getTunnelHandheld(3))
 	}
 	f.finish()
+}
+
+func TestDirectLinksTakeARestartedHandheldAtOnce(t *testing.T) {
+	t.Parallel()
+	f := newTunnelFixture(t, 1, directRadio)
+	f.Run(10 * time.Second)
+	f.Restart(scenario.DiskSame, getTunnelHandheld(1))
+	f.waitForDelivery(directLimit, f.sendMayday(getTunnelHandheld(1)), farHandheld)
 }
 
 func TestDirectLinksExistOnlyOnNeed(t *testing.T) {
@@ -327,4 +336,79 @@ func TestDirectLinksMeetOnOneChannelAndScanTogether(t *testing.T) {
 	f.Restart(scenario.DiskSame, f.listDrones()...)
 	f.waitForUplink(30*time.Second, last)
 	f.finish()
+}
+
+func TestRelayAndCarrierCannotReadOrAlterAMessage(t *testing.T) {
+	t.Parallel()
+	const secret = "a confidential text"
+	f := newTunnelFixture(t, 1, directRadio)
+	carrier, author := getTunnelHandheld(0), getTunnelHandheld(1)
+	var parcel Datagram
+	f.FilterDatagram = func(receiver mesh.NodeID, datagram Datagram) bool {
+		if receiver == carrier {
+			assert.NotContains(t, string(datagram.Payload), secret)
+			assert.Contains(t, []mesh.Protocol{mesh.ProtocolCourier, mesh.ProtocolMissionLog, mesh.ProtocolMessage}, datagram.Protocol)
+		}
+		if receiver == carrier && datagram.Origin.ID == author && datagram.Protocol == mesh.ProtocolCourier {
+			parcel = Datagram{f.GetEnvironment(carrier).Self, datagram.Protocol, slices.Clone(datagram.Payload)}
+		}
+		return true
+	}
+	f.Kill(f.listDrones()...)
+	sent := f.SendMessage(author, message.Request{Recipients: []mesh.NodeID{farHandheld}, Content: message.Content{Body: []byte(secret), Urgent: true}})
+	f.waitUntil(directLimit, "carrier", func() bool { return len(f.listCarriers(sent)) == 1 })
+	f.Kill(author, carrier)
+	f.Restart(scenario.DiskSame, f.listDrones()...)
+	f.Run(2 * time.Second)
+	const ageBytes = 4 // at most; the signature does not cover it
+	for index := range len(parcel.Payload) - ageBytes {
+		altered := Datagram{parcel.Origin, parcel.Protocol, slices.Clone(parcel.Payload)}
+		altered.Payload[index] ^= 1
+		f.InjectDatagram(mesh.DroneID(0), altered, 0)
+		f.InjectDatagram(farHandheld, altered, 0)
+	}
+	f.Run(2 * time.Second)
+	assert.Zero(t, f.GetCounters()["courier_submissions"])
+	assert.Empty(t, sent.Deliveries)
+	f.InjectDatagram(mesh.DroneID(0), parcel, 0)
+	f.waitForDelivery(directLimit, sent, farHandheld)
+}
+
+func TestRevokedHandheldGainsNothingFromRelaysOrCarriers(t *testing.T) {
+	t.Parallel()
+	f := newTunnelFixture(t, 2, directRadio)
+	gateway, relay, revoked := getTunnelHandheld(0), getTunnelHandheld(1), getTunnelHandheld(2)
+	f.isOffline[gateway] = true
+	mayday := f.sendBetween(revoked, farHandheld, true)
+	f.waitUntil(2*directLimit, "carrier", func() bool { return len(f.listCarriers(mayday)) == 1 })
+	_, err := f.GetStack(farHandheld).Keyring.ApplyBulletin(f.mission.Authority.Revoke(revoked))
+	require.NoError(t, err)
+	f.Run(2 * time.Second)
+	f.isOffline[gateway] = false
+	f.waitUntil(10*time.Second, "revocation", func() bool { return f.GetStack(revoked).Keyring.IsRevoked(revoked) })
+	f.Run(5 * time.Second)
+	assert.Empty(t, mayday.Deliveries)
+	assert.Zero(t, f.GetHandheld(relay).Messages.GetCarriedCount())
+	assert.Empty(t, f.GetStack(revoked).Router.GetDroneLinks())
+	assert.NotContains(t, f.GetStack(relay).Router.ListDirectPeers(), revoked)
+	f.waitForDelivery(directLimit, f.sendBetween(relay, farHandheld, false), farHandheld)
+}
+
+func TestKnownIssueGatewayOnARadarChannelIsNotFound(t *testing.T) {
+	knownissue.Expect(t, "a handheld that hears no drone may not send on a channel with radar detection")
+	parsed, err := scenario.Parse(`
+seed: 1
+duration_s: 60
+area: {width_m: 3000, height_m: 3000}
+drones: [` + stationaryDrones + `]
+handhelds:
+  - {name: door, count: 1, walk_mps: 0, placement: {kind: point, at: [2500, 2500], radius_m: 1}}
+  - {name: cellar, count: 1, walk_mps: 0, drone_loss_db: 100, placement: {kind: point, at: [2550, 2500], radius_m: 1}}
+radio: ` + wifiRadio)
+	require.NoError(t, err)
+	f := startFixture(t, Config{Scenario: parsed})
+	f.Run(10 * time.Second)
+	f.Restart(scenario.DiskSame, mesh.HandheldID(1))
+	f.Run(10 * time.Second)
+	f.waitForUplink(30*time.Second, mesh.HandheldID(1))
 }
