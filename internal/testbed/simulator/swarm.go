@@ -318,7 +318,7 @@ func (s *Swarm) StartLoad() {
 func (s *Swarm) countOpenWork() (openCount, copyCount int) {
 	for _, current := range s.handhelds {
 		if !current.machine.process.IsDead() {
-			openCount += current.driver.GetOpenCount()
+			openCount += current.driver.GetOpenCount() + current.handheld.Messages.GetCarriedCount()
 		}
 	}
 	for _, current := range s.drones {
