@@ -72,6 +72,8 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Overload loops in the link and transfer layers](overload-loops.md)
 - [A collapse that outlived its cause](congestion-collapse.md)
 - [A mayday on one overloaded channel](mayday-on-one-channel.md)
+- [Relaying between handhelds](direct-links.md)
+- [Radios that lose large packets, and slow drones](large-packet-loss.md)
 - [Identities, handshakes and revocation](identity.md)
 - [Encryption: per link, per datagram and per message](encryption-layers.md)
 - [Detecting one key on two devices](duplicate-keys.md)

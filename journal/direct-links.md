@@ -1,0 +1,33 @@
+# Relaying between handhelds
+
+**Problem.** A handheld without a drone reached nobody, even beside a colleague who heard four drones. `simulate basement.yaml --seed 7101` at 52a536b7 had 1,289 violations of P3, and the maydays from the building never reached the post.
+[The manual](../docs/direct-links.md) has the present figures.
+
+## Options
+
+I built only the last one. The reasons against the others are arguments, not measurements.
+
+| Option | Why not, or why |
+|---|---|
+| Tunnel a handheld's link packets to a drone | Nothing above the link would change, but it gives nothing while no drone flies, and one link's loss recovery and failure detection would span five hops |
+| Flood each message | No routes, but a crowd repeats every message, and uploads and receipts have no path |
+| Distance vectors in broadcasts | Every handheld would beacon, also the 2,500 that have a drone |
+| **A second link layer, created by the first call, with distance vectors over its links** | It reuses handshakes, revocation, loss recovery and priorities. The drone sees a relayed handheld as one more link, so jobs, custody and the directory need no new state |
+
+Without a drone, the sender acts as the holder of its own messages. The recipient's rules for order and duplicates are those for any holder.
+
+A carrier is not a holder. Counting it as a copy would have weakened `stored`, so it is only a further way to submit: the drone checks the sender's signature on the parcel and stores the message as usual.
+
+## Wrong guesses
+
+| Guess | What happened | Change |
+|---|---|---|
+| Registrations are control traffic | Those of 30 handhelds used up the control budget and starved the table updates. A path to a dead drone lasted up to 20 s, and 4, 152 and 5 messages took over 2 s on seeds 7201 to 7203 | Relayed datagrams left that budget, and no message is late |
+| The fewest hops are the best path | They take the weakest links. An upload got 50 KB/s (`--wifi --seed 740399`) | A link costs 2 to 8, by its signal level |
+| A path's round trip is the first link's times the hops | One loaded link then made the handheld refuse jobs that would have fitted (`--seed 730159`) | The first link's delay counts once |
+| A handheld can call on every channel | It may not send on a channel with radar detection unless it hears a drone there | Gateways avoid those channels. One that is already there is not found, which is a known issue. I rejected periodic visits to the meeting channel, which every handheld with a drone would pay for |
+| A late parcel is an ordinary submission | A carrier that returned after the delivery made a drone deliver the message again, and a recipient that had lost its disk showed the duplicate without a flag. A test on real processes found it | A carried message is offered as stale |
+
+## Trials
+
+One fault trial in ten has handhelds behind relays, which crash, and episodes without any drone. 250 such trials on each radio model, from seed 750009, had no failure.
