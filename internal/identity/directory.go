@@ -13,8 +13,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/google/renameio/v2"
-
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/secretfile"
 )
@@ -157,11 +155,11 @@ func getBulletinPath(directory string, signed []byte) string {
 // saveBulletins writes bulletins to one file and returns its path.
 func saveBulletins(directory string, bulletins ...[]byte) (string, error) {
 	path := getBulletinPath(directory, bulletins[0])
-	return path, writeBulletinFile(path, bulletins)
+	return path, writeBulletinFile(path, bulletins, &sharedFiles{})
 }
 
 // writeBulletinFile is atomic, because one partial file stops every command on an operator's directory.
-func writeBulletinFile(path string, bulletins [][]byte) error {
+func writeBulletinFile(path string, bulletins [][]byte, files *sharedFiles) error {
 	var content []byte
 	for _, bulletin := range bulletins {
 		content = append(content, pem.EncodeToMemory(&pem.Block{Type: bulletinBlockType, Bytes: bulletin})...)
@@ -172,7 +170,7 @@ func writeBulletinFile(path string, bulletins [][]byte) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	return renameio.WriteFile(path, content, publicMode)
+	return files.writeFile(path, content)
 }
 
 // ListSecretPaths returns the entries of a mission directory that may hold private keys.

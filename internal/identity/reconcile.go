@@ -194,7 +194,7 @@ func (r *Registry) deleteOutdatedKeyTables() error {
 		case len(kept) == 0:
 			fileErr = os.Remove(path)
 		default:
-			fileErr = writeBulletinFile(path, kept)
+			fileErr = writeBulletinFile(path, kept, &sharedFiles{})
 		}
 		err = errors.Join(err, fileErr)
 	}

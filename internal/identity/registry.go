@@ -9,8 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/google/renameio/v2"
-
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/secretfile"
 )
@@ -25,6 +23,7 @@ var ErrReplaced = fmt.Errorf("%w; its replacement", ErrRevoked)
 type Registry struct {
 	Membership
 	directory string
+	exported  sharedFiles
 }
 
 // OpenRegistry reads the roster and the bulletins of a mission directory. A command uses UseRegistry instead.
@@ -143,7 +142,7 @@ func (r *Registry) Export(outputDirectory string, id mesh.NodeID) error {
 	if len(bulletins) == 0 {
 		return nil
 	}
-	return writeBulletinFile(filepath.Join(outputDirectory, bulletinDirectory, exportedBulletinFile), bulletins)
+	return writeBulletinFile(filepath.Join(outputDirectory, bulletinDirectory, exportedBulletinFile), bulletins, &r.exported)
 }
 
 // exportIdentity writes the roster and then the key, each atomically, so that an interrupted export can be repeated.
@@ -163,7 +162,7 @@ func (r *Registry) exportIdentity(outputDirectory string, credential Credential)
 		return fmt.Errorf("%s: %w, and is not the key of %s in this mission: delete %s, or select another directory",
 			getCredentialPath(outputDirectory, ids[0]), os.ErrExist, credential.ID, outputDirectory)
 	}
-	if err := renameio.WriteFile(filepath.Join(outputDirectory, rosterFile), roster, publicMode); err != nil {
+	if err := r.exported.writeFile(filepath.Join(outputDirectory, rosterFile), roster); err != nil {
 		return err
 	}
 	return secretfile.Write(getCredentialPath(outputDirectory, credential.ID), encodeCredential(credential))

@@ -1,8 +1,10 @@
 package identity
 
 import (
+	"errors"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -21,6 +23,33 @@ func TestRepeatedExportAddsBulletinsAndReplacesNoOtherDevice(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, keyring.IsRevoked(mesh.DroneID(2)))
 	require.ErrorIs(t, registry.Export(outputDirectory, mesh.DroneID(1)), fs.ErrExist)
+}
+
+func TestExportsShareTheirPublicFilesUntilOneIsExportedAgain(t *testing.T) {
+	registry, directories := createRegistry(t), []string{t.TempDir(), t.TempDir()}
+	_, _, err := registry.Enroll(RoleHandheld, "Medic", "")
+	require.NoError(t, err)
+	for index, directory := range directories {
+		require.NoError(t, registry.Export(directory, mesh.DroneID(index)))
+	}
+	for _, name := range []string{rosterFile, filepath.Join(bulletinDirectory, exportedBulletinFile)} {
+		first, firstErr := os.Stat(filepath.Join(directories[0], name))
+		second, secondErr := os.Stat(filepath.Join(directories[1], name))
+		require.NoError(t, errors.Join(firstErr, secondErr))
+		require.True(t, os.SameFile(first, second), name)
+	}
+	_, err = registry.Revoke(mesh.DroneID(2))
+	require.NoError(t, err)
+	require.NoError(t, registry.Export(directories[0], mesh.DroneID(0)))
+	require.NoError(t, os.RemoveAll(directories[0]))
+	keyring, err := LoadKeyring(directories[1], registry.GetRoster(), mesh.DroneID(1))
+	require.NoError(t, err)
+	require.False(t, keyring.IsRevoked(mesh.DroneID(2)))
+
+	require.NoError(t, registry.Export(directories[1], mesh.DroneID(1))) // the copy that it would link to is gone
+	keyring, err = LoadKeyring(directories[1], registry.GetRoster(), mesh.DroneID(1))
+	require.NoError(t, err)
+	require.True(t, keyring.IsRevoked(mesh.DroneID(2)))
 }
 
 func createRegistry(t *testing.T) *Registry {
