@@ -21,6 +21,9 @@ type SendResult struct {
 	Err    error
 }
 
+// syncKey is never stored. Its deletion carries a request for a sync.
+const syncKey = "service/sync"
+
 // Outbox sends the messages of a handheld and reads their statuses.
 type Outbox struct {
 	component
@@ -46,6 +49,8 @@ type postedMessage struct {
 	request message.Request
 	options replica.Options
 	done    func(SendResult)
+	// isAwaited reports that its sender may send the next message only after this one's sync, so a later sync would gather no more.
+	isAwaited bool
 }
 
 // sendInOrder sends request after those of earlier calls, and calls done as awaitQueued does. It looks up
@@ -72,6 +77,9 @@ func (o *Outbox) sendPosted() {
 		for _, posted := range batch {
 			status, err := o.startMessage(posted.request, posted.options)
 			o.awaitQueued(status, err, posted.done)
+			if posted.isAwaited && status.State == message.Pending {
+				o.member.Store.Write(func(error) {}, store.Operation{Key: syncKey, Delete: true, SyncNow: true}) // SyncNow needs a callback
+			}
 		}
 		o.posted = slices.Clone(o.posted[len(batch):])
 		if len(o.posted) > 0 {
@@ -103,7 +111,7 @@ func (o *Outbox) awaitQueued(status message.Status, err error, done func(SendRes
 
 // SendMessage sends a message and returns once it is on the handheld's disk, or with store.ErrFull after syncTimeout.
 func (o *Outbox) SendMessage(ctx context.Context, request message.Request) (message.Status, error) {
-	return awaitSendResult(ctx, o.PostMessage(request))
+	return awaitSendResult(ctx, o.postMessage(postedMessage{request: request, isAwaited: true}))
 }
 
 func awaitSendResult(ctx context.Context, results <-chan SendResult) (message.Status, error) {

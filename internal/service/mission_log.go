@@ -45,7 +45,7 @@ func (l *MissionLog) startReplica() {
 		GetPathDelay: l.member.Messages.GetFeedbackTimeout,
 		Send: func(request message.Request, options replica.Options) {
 			request.Recipients = slices.DeleteFunc(slices.Clone(request.Recipients), func(id mesh.NodeID) bool { return !l.handheld.GetRoster().IsEnrolled(id) })
-			l.handheld.Outbox.appendPosted(postedMessage{request, options, func(SendResult) {}}) // the mayday stays open, and its sender sees that
+			l.handheld.Outbox.appendPosted(postedMessage{request: request, options: options, done: func(SendResult) {}}) // the mayday stays open, and its sender sees that
 		},
 	})
 	l.member.Messages.Observe(l.replica.HandleSent)
@@ -156,7 +156,7 @@ func awaitResult[T any](ctx context.Context, h *Handheld, start func(done func(T
 
 // SendEvent is SendMessage with the parts of an event that its message does not show.
 func (o *Outbox) SendEvent(ctx context.Context, request message.Request, options replica.Options) (message.Status, error) {
-	return awaitSendResult(ctx, o.postMessage(postedMessage{request: request, options: options}))
+	return awaitSendResult(ctx, o.postMessage(postedMessage{request: request, options: options, isAwaited: true}))
 }
 
 // SendCancellation is SendMessage for a cancellation that ends only the maydays in knownIDs. It sets client.Mayday.Except
