@@ -24,6 +24,7 @@ func RunHandheld(ctx context.Context, config HandheldConfig, logger *slog.Logger
 }
 
 func assembleHandheld(p *process, config HandheldConfig) error {
+	p.loop.SavePower()
 	navigator := p.newFixNavigator(config.Position)
 	if config.GPSD != "" {
 		p.followGPSD(config.GPSD, navigator)

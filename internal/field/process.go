@@ -92,7 +92,7 @@ func (p *process) openResources(config Config, isDrone bool, logger *slog.Logger
 		return err
 	}
 	p.startPolling("bulletins", bulletinPollInterval, func() error { return p.applyBulletinFiles(config.MissionDirectory) })
-	return p.openRadio(config.Radio)
+	return p.openRadio(config.Radio, isDrone)
 }
 
 func (p *process) newStackConfig(config Config, navigator geo.Navigator) assembly.Config {
@@ -170,8 +170,9 @@ func (p *process) startPolling(faultName string, interval time.Duration, poll fu
 	p.tasks.Go(func() {
 		ticker := time.NewTicker(interval)
 		defer ticker.Stop()
-		for {
-			if err := poll(); p.ctx.Err() == nil {
+		for hasFault := true; ; {
+			if err := poll(); p.ctx.Err() == nil && (err != nil || hasFault) { // a callback wakes the loop
+				hasFault = err != nil
 				p.loop.Post(func() { p.setFault(faultName, err) })
 			}
 			select {

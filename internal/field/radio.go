@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/vuhara/swarmnet/internal/net/link"
 	"github.com/vuhara/swarmnet/internal/net/radio"
 	"github.com/vuhara/swarmnet/internal/net/radio/udp"
 )
@@ -41,12 +42,17 @@ func (r *signalRadio) takeLevel(packet *radio.Packet) {
 	}
 }
 
-func (p *process) openRadio(config RadioConfig) error {
+func (p *process) openRadio(config RadioConfig, isDrone bool) error {
 	socket, err := udp.Listen(config.Listen)
 	if err != nil {
 		return err
 	}
 	p.closers = append(p.closers, socket.Close)
+	if !isDrone {
+		if err := socket.SetFilter(link.NewHandheldFilter); err != nil {
+			p.logger.Info("no socket filter; the beacons of other handhelds wake this one", "cause", err.Error())
+		}
+	}
 	r := &signalRadio{Radio: udp.NewRadio(socket)}
 	r.SetPeers(config.MeshPeers, config.AccessPeers)
 	p.radio = r

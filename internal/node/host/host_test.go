@@ -76,15 +76,30 @@ func TestClockIncludesASuspend(t *testing.T) {
 }
 
 func TestWaitEndsOnInputAndOnAnInterrupt(t *testing.T) {
-	reader, writer, err := os.Pipe()
-	require.NoError(t, err)
-	w, err := newWaiter([]int{int(reader.Fd())})
-	require.NoError(t, err)
-	defer func() { require.NoError(t, errors.Join(w.close(), reader.Close(), writer.Close())) }()
-	for _, wake := range []func(){w.interruptWait, func() { _, _ = writer.WriteString("x") }} {
-		due := time.Now().Add(30 * time.Second)
-		w.waitForInput(due, func() bool { wake(); return false })
-		require.True(t, time.Now().Before(due))
+	for _, isIdle := range []bool{false, true} {
+		reader, writer, err := os.Pipe()
+		require.NoError(t, err)
+		w, err := newWaiter([]int{int(reader.Fd())})
+		require.NoError(t, err)
+		w.idlePoller, err = newIdlePoller(w.descriptors)
+		require.True(t, err == nil || errors.Is(err, errors.ErrUnsupported), err)
+		sendInput := func() { _, _ = writer.WriteString("x") }
+		sendLater := func() { time.AfterFunc(5*time.Millisecond, sendInput) }
+		interruptLater := func() { time.AfterFunc(5*time.Millisecond, w.interruptWait) }
+		for _, wake := range []func(){w.interruptWait, interruptLater, sendLater, sendInput} {
+			due := time.Now().Add(5 * time.Millisecond)
+			w.waitForInput(due, isIdle, func() bool { return false })
+			require.False(t, time.Now().Before(due))
+
+			due = time.Now().Add(30 * time.Second)
+			w.waitForInput(due, isIdle, func() bool { wake(); return false })
+			require.True(t, time.Now().Before(due))
+			if w.descriptors[1].Revents != 0 {
+				_, err = reader.Read(make([]byte, 1))
+				require.NoError(t, err)
+			}
+		}
+		require.NoError(t, errors.Join(w.close(), reader.Close(), writer.Close()))
 	}
 }
 

@@ -25,6 +25,10 @@ var ErrStopped = errors.New("event loop has stopped")
 // maxWorkerCount bounds the goroutines of Offload.
 const maxWorkerCount = 32
 
+// A loop is idle while its last meanTickCount ticks or so were over minIdleTickInterval apart. An upload or a download
+// ticks every mesh.TickInterval, and so ends that within a few of its packets.
+const meanTickCount, minIdleTickInterval = 16, 3 * mesh.TickInterval
+
 // ownsProcessor is set when the runtime has a processor (P) to spare for the loop.
 var ownsProcessor atomic.Bool
 
@@ -59,6 +63,8 @@ type Loop struct {
 	onDemandNodes            []onDemandNode
 	sockets                  []int
 	wakeDelay                time.Duration // the shortest WakeWithin of the current tick
+	savesPower               bool
+	meanTickInterval         time.Duration
 	wakeLag                  time.Duration
 	tickCount, lateTickCount uint64
 	waiter                   atomic.Pointer[waiter]
@@ -100,6 +106,10 @@ func (l *Loop) NewEnvironment(id mesh.NodeID, logger *slog.Logger) *mesh.Environ
 func (l *Loop) AddOnDemand(node mesh.Node, environment *mesh.Environment, hasPackets func() bool) {
 	l.onDemandNodes = append(l.onDemandNodes, onDemandNode{node, environment, hasPackets})
 }
+
+// SavePower makes an idle loop give up its processor between ticks, which halves the wake-ups of the process. Its next
+// tick may then wait for another goroutine. Call it before Run.
+func (l *Loop) SavePower() { l.savesPower = true }
 
 // WatchSocket makes the loop tick when the socket is readable. Call it before Run.
 func (l *Loop) WatchSocket(socket Socket) {
@@ -208,6 +218,9 @@ func (l *Loop) Run(ctx context.Context) {
 	if ownsProcessor.Load() {
 		// A loop without a waiter polls, which costs only processor time.
 		if w, err := newWaiter(l.sockets); err == nil {
+			if l.savesPower {
+				w.idlePoller, _ = newIdlePoller(w.descriptors) // without it, the loop only wakes more often
+			}
 			l.waiter.Store(w)
 			defer func() { _ = w.close() }()
 		}
@@ -221,6 +234,7 @@ func (l *Loop) Run(ctx context.Context) {
 		l.runTick(start)
 		previousEnd := end
 		end = time.Now()
+		l.meanTickInterval += (end.Sub(previousEnd) - l.meanTickInterval) / meanTickCount
 		l.processor.RecordTick(max(end.Sub(due), end.Sub(start)), end.Sub(previousEnd))
 	}
 }
@@ -240,7 +254,7 @@ func (l *Loop) countTick() {
 func (l *Loop) waitForWork(start time.Time) time.Time {
 	w, nextTick := l.waiter.Load(), getNextTick(start)
 	if due := getNextTick(start.Add(l.getWakeDelay())); w != nil && due.After(nextTick) {
-		w.waitForInput(due, l.hasPosted)
+		w.waitForInput(due, l.meanTickInterval > minIdleTickInterval, l.hasPosted)
 		return due
 	}
 	if ownsProcessor.Load() {

@@ -20,6 +20,7 @@ type waiter struct {
 	descriptors            []unix.PollFd
 	pipeReader, pipeWriter *os.File
 	isInterruptible        atomic.Bool
+	idlePoller             *idlePoller // nil unless the loop saves power
 }
 
 func newWaiter(sockets []int) (w *waiter, err error) {
@@ -34,7 +35,12 @@ func newWaiter(sockets []int) (w *waiter, err error) {
 	return w, nil
 }
 
-func (w *waiter) close() error { return errors.Join(w.pipeReader.Close(), w.pipeWriter.Close()) }
+func (w *waiter) close() error {
+	if w.idlePoller != nil {
+		w.idlePoller.close()
+	}
+	return errors.Join(w.pipeReader.Close(), w.pipeWriter.Close())
+}
 
 // interruptWait ends a waitForInput. It is safe on any goroutine.
 func (w *waiter) interruptWait() {
@@ -58,10 +64,14 @@ func sleepUntil(due time.Time) {
 }
 
 // waitForInput returns at due, or earlier after input. hasWork is checked once interrupt is effective.
-func (w *waiter) waitForInput(due time.Time, hasWork func() bool) {
+func (w *waiter) waitForInput(due time.Time, isIdle bool, hasWork func() bool) {
 	w.isInterruptible.Store(true)
 	hasInput := hasWork()
 	for remaining := time.Until(due); remaining > 0 && !hasInput; remaining = time.Until(due) {
+		if isIdle && w.idlePoller != nil {
+			w.idlePoller.waitForInput(remaining)
+			remaining, isIdle = 0, false // if that has failed, the next iteration waits
+		}
 		hasInput = pollOnProcessor(w.descriptors, remaining)
 	}
 	w.isInterruptible.Store(false)

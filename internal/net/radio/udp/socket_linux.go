@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"unsafe"
 
+	"golang.org/x/net/bpf"
 	"golang.org/x/sys/unix"
 )
 
@@ -162,4 +163,18 @@ func (m *messageSlot) getAddress() netip.AddrPort {
 		return netip.AddrPortFrom(netip.AddrFrom4([4]byte(m.address[4:])), port)
 	}
 	return netip.AddrPortFrom(netip.AddrFrom16([16]byte(m.address[8:])), port)
+}
+
+// SetFilter makes the kernel drop the datagrams that the program of newFilter rejects. Its argument is the offset of the payload.
+func (s *Socket) SetFilter(newFilter func(offset uint32) []bpf.Instruction) error {
+	const udpHeaderBytes = 8
+	assembled, err := bpf.Assemble(newFilter(udpHeaderBytes))
+	if err != nil {
+		return err
+	}
+	program := make([]unix.SockFilter, len(assembled))
+	for index, instruction := range assembled {
+		program[index] = unix.SockFilter{Code: instruction.Op, Jt: instruction.Jt, Jf: instruction.Jf, K: instruction.K}
+	}
+	return unix.SetsockoptSockFprog(s.descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
 }

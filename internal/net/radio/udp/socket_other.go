@@ -5,6 +5,7 @@ package udp
 import (
 	"net/netip"
 
+	"golang.org/x/net/bpf"
 	"golang.org/x/sys/unix"
 )
 
@@ -31,3 +32,6 @@ func (s *Socket) receiveMessages(receive func(netip.AddrPort, []byte)) (int, err
 	receive(decodeAddress(source), s.buffer[:length])
 	return 1, nil
 }
+
+// SetFilter needs Linux. Elsewhere every datagram arrives.
+func (s *Socket) SetFilter(func(offset uint32) []bpf.Instruction) error { return nil }
