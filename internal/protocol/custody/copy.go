@@ -223,6 +223,8 @@ type ExecutionOwner interface {
 	Owner
 	// IsExecuting reports whether the deletion of c would discard work. When two sets of holders meet, such a drone stays assigned.
 	IsExecuting(c *Copy) bool
+	// GetSignalClass returns the class in which the primary tells its partner of its first sync of c, and of the receipt.
+	GetSignalClass(c *Copy) mesh.Class
 }
 
 // CountCopies returns the number of copies that a client is shown: the most that drones have confirmed.

@@ -78,6 +78,14 @@ func (c *Copy) getClassToward(drone mesh.NodeID) mesh.Class {
 	return c.getRepairClass()
 }
 
+// getSignalClass returns ExecutionOwner.GetSignalClass if that applies to drone, and otherwise usualClass.
+func (t *copyTable) getSignalClass(c *Copy, drone mesh.NodeID, usualClass mesh.Class) mesh.Class {
+	if owner, ok := t.owners[c.Protocol].(ExecutionOwner); ok && drone == c.assignment.partner && usualClass == c.Class {
+		return owner.GetSignalClass(c)
+	}
+	return usualClass
+}
+
 // sendOffer sends the current revision to h.
 func (t *copyTable) sendOffer(c *Copy, h *holder, flags stateFlags) {
 	h.outgoing.Close()

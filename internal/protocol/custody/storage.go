@@ -205,7 +205,7 @@ func (s *copyStore) handleWrite(c *Copy, revision uint64, err error) {
 	case err == nil:
 		c.bodyState, c.pieces.count = bodySynced, len(c.Body)/pieceBytes
 		for _, h := range c.holders {
-			s.sendState(h.ID, c.getClassToward(h.ID), c, 0)
+			s.sendState(h.ID, s.getSignalClass(c, h.ID, c.getClassToward(h.ID)), c, 0)
 		}
 		s.announceConfirmation(c)
 	case c.isOnDisk:

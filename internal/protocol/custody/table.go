@@ -52,7 +52,7 @@ func (t *copyTable) forwardReceipt(c *Copy, receipt []byte, source mesh.NodeID) 
 	t.recordRelease(c)
 	for _, h := range c.holders {
 		if h.ID != source {
-			t.sendRelease(h.ID, c.Class, c.ID, receipt)
+			t.sendRelease(h.ID, t.getSignalClass(c, h.ID, c.Class), c.ID, receipt)
 		}
 	}
 }
