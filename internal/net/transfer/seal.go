@@ -1,12 +1,12 @@
 package transfer
 
 import (
-	"crypto/aes"
 	"crypto/cipher"
 	"crypto/sha256"
 	"encoding/binary"
 
 	"github.com/vuhara/swarmnet/internal/base/wire"
+	"github.com/vuhara/swarmnet/internal/identity"
 )
 
 const sealTagBytes = 16
@@ -14,7 +14,7 @@ const sealTagBytes = 16
 // Seal lets its holders read and verify the chunks of one stream without a session with the sender. It must travel
 // encrypted. The zero value is no seal.
 type Seal struct {
-	key    [16]byte // random, and used for one blob, so a chunk's index is a unique nonce
+	key    [32]byte // random, and used for one blob, so a chunk's index is a unique nonce
 	digest digest
 }
 
@@ -48,17 +48,7 @@ type chunkCipher struct {
 	nonce [12]byte
 }
 
-func (s Seal) newCipher() *chunkCipher {
-	block, err := aes.NewCipher(s.key[:])
-	if err != nil {
-		panic(err) // the key has a valid length
-	}
-	aead, err := cipher.NewGCM(block)
-	if err != nil {
-		panic(err) // AES has the block size of GCM
-	}
-	return &chunkCipher{aead: aead}
-}
+func (s Seal) newCipher() *chunkCipher { return &chunkCipher{aead: identity.NewPortableCipher(s.key)} }
 
 func (c *chunkCipher) getNonce(index int) []byte {
 	binary.LittleEndian.PutUint64(c.nonce[:], uint64(index))
