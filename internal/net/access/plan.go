@@ -6,14 +6,23 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
-	"github.com/vuhara/swarmnet/internal/net/predict"
 	"github.com/vuhara/swarmnet/internal/net/radio"
 )
 
-// Near drones overhear each other's uploads only if they share a channel, so a drone takes the channel of the region of the map
-// in which it flies. That needs no agreement. A channel with radar detection cannot be entered in flight, and a swarm that has such
-// channels gains more from them than from the map. Its drones form pairs by their IDs, and keep their first channel until a radar bars it.
-// See journal/overhearing.md and journal/access-airtime.md.
+// Near drones overhear each other's uploads only if they share a channel. Where no channel needs radar detection, a drone takes that
+// of its region of the map (region.go). A channel with radar detection cannot be entered in flight, and a swarm that has such channels
+// gains more from them than from the map. Its drones start in pairs by their IDs, and those on the other channels visit each other
+// (visit.go). Neither rule needs an agreement. See journal/overhearing.md and journal/access-airtime.md.
+const (
+	// planHorizon is how far ahead a drone compares positions.
+	planHorizon = 10 * time.Second
+	// A drone reviews its channel at a survey with reviewProbability, so that few move on the same outdated cells.
+	reviewProbability = 0.25
+	// minStayTime bounds the changes that a faulty position can cause.
+	minStayTime = 10 * time.Second
+	// plannedSwitchDelay lets a handheld miss several of the beacons that announce a change.
+	plannedSwitchDelay = 1500 * time.Millisecond
+)
 
 // getGroupSize returns the number of adjacent drones that start on one channel.
 func (r *Radio) getGroupSize() int {
@@ -38,55 +47,44 @@ func selectFirstChannel(index, droneCount, channelCount, groupSize int) int {
 	return (index - row*droneCount/rowCount + row*rowShift) / groupSize % channelCount
 }
 
-const (
-	// A drone takes the region in which it will be after planHorizon, once that one's center is nearer by hysteresisM.
-	planHorizon, hysteresisM = 8 * time.Second, 400
-	// minStayTime bounds the changes that a faulty position can cause.
-	minStayTime = 10 * time.Second
-	// plannedSwitchDelay lets a handheld miss several of the beacons that announce a change.
-	plannedSwitchDelay = 1500 * time.Millisecond
-)
-
-// channelPlan is a drone's position on the channelMap.
+// channelPlan is the state of a drone's choice of its channel.
 type channelPlan struct {
-	channels    []radio.ChannelInfo // empty if the drone does not follow the map
-	channelMap  channelMap
+	home        *radio.ChannelInfo // to which a visit returns
+	channelMap  channelMap         // zero unless the drone follows it
 	region      region
 	hasRegion   bool
 	stayEndTime time.Duration
 }
 
-func newChannelPlan(accessRadio *Radio, now time.Duration) channelPlan {
-	p := channelPlan{stayEndTime: now}
-	if accessRadio.IsMonitoring && !slices.ContainsFunc(accessRadio.Channels, func(channel radio.ChannelInfo) bool { return channel.HasRadarDetection }) {
-		p.channels, p.channelMap = accessRadio.Channels, newChannelMap(len(accessRadio.Channels))
+// startPlan selects the first channel.
+func (s *Server) startPlan(droneCount int, now time.Duration) {
+	channels := s.radio.Channels
+	s.channel = &channels[selectFirstChannel(s.environment.Self.ID.Index(), droneCount, len(channels), s.radio.getGroupSize())]
+	s.plan = channelPlan{home: s.channel, stayEndTime: now}
+	if !slices.ContainsFunc(channels, func(channel radio.ChannelInfo) bool { return channel.HasRadarDetection }) {
+		s.plan.channelMap = newChannelMap(len(channels))
 	}
-	return p
+	s.channel = s.selectChannel(now)
 }
 
-// selectChannel returns the channel for a drone with motion that is now on present.
-func (p *channelPlan) selectChannel(present *radio.ChannelInfo, motion *predict.Motion, now time.Duration) *radio.ChannelInfo {
-	if len(p.channels) == 0 || !motion.Valid || now < p.stayEndTime {
-		return present
+func (s *Server) selectChannel(now time.Duration) *radio.ChannelInfo {
+	switch {
+	case !s.radio.IsMonitoring || !s.neighborhood.GetMotion().Valid || s.channel.HasRadarDetection:
+		return s.channel
+	case s.plan.channelMap.channelCount > 0:
+		return s.followMap(now)
 	}
-	position := motion.GetPosition(now + planHorizon)
-	nearest := p.channelMap.findRegion(position)
-	if !p.hasRegion {
-		p.region, p.hasRegion = nearest, true
-	} else if position.Distance(p.channelMap.getCenter(p.region)) > position.Distance(p.channelMap.getCenter(nearest))+hysteresisM {
-		p.region, p.stayEndTime = nearest, now+minStayTime
-	}
-	return &p.channels[p.channelMap.getChannelIndex(p.region)]
+	return s.selectHost(now)
 }
 
-// followMap announces a change to the channel of the drone's region.
-func (s *Server) followMap(now time.Duration) {
-	if s.switchTime != mesh.Never {
+// reviewChannel announces a change of channel if the plan requires one.
+func (s *Server) reviewChannel(now time.Duration) {
+	if s.switchTime != mesh.Never || now < s.plan.stayEndTime || s.environment.Random.Float64() > reviewProbability {
 		return
 	}
-	if selected := s.plan.selectChannel(s.channel, s.neighborhood.GetMotion(), now); selected != s.channel {
+	if selected := s.selectChannel(now); selected != s.channel {
 		s.environment.Counters["access_channel_changes"]++
-		s.channel, s.switchTime = selected, now+plannedSwitchDelay
+		s.channel, s.switchTime, s.plan.stayEndTime = selected, now+plannedSwitchDelay, now+minStayTime
 	}
 }
 
@@ -110,7 +108,7 @@ func (s *Server) leaveRadarChannel(now time.Duration) {
 	for offset := range s.radio.Channels { // drones that leave together break ties differently
 		channel := &s.radio.Channels[(s.environment.Self.ID.Index()+offset)%len(s.radio.Channels)]
 		if interference := s.getInterference(channel, now); !channel.HasRadarDetection && interference < bestInterference {
-			s.channel, s.switchTime, bestInterference = channel, now+switchDelay, interference
+			s.channel, s.plan.home, s.switchTime, bestInterference = channel, channel, now+switchDelay, interference
 		}
 	}
 }

@@ -31,43 +31,109 @@ func TestRegionsOfOneChannelAreTheReuseDistanceApart(t *testing.T) {
 	}
 }
 
-func newTestRadio(channelCount int) *Radio {
-	r := &Radio{IsMonitoring: true}
-	for number := range channelCount {
-		r.Channels = append(r.Channels, radio.ChannelInfo{Number: number + 1})
-	}
-	return r
+// testDrone is a Server whose radio accepts any settings, and whose neighbors the test places.
+type testDrone struct {
+	*Server
+	Neighborhood
+	radio.Device
+	now           time.Duration
+	motion        predict.Motion
+	meshBusyShare float64
 }
 
-// countChanges returns how often a drone changes its channel in ten minutes, after its first choice.
-func countChanges(r *Radio, getFix func(now time.Duration) geo.Fix) (count int) {
-	plan, present := newChannelPlan(r, 0), &r.Channels[1]
-	for now := time.Duration(0); now < 10*time.Minute; now += surveyInterval {
-		selected := plan.selectChannel(present, &predict.Motion{Fix: getFix(now), Time: now}, now)
-		if selected != present && now > 0 {
-			count++
-		}
-		present = selected
+func (d *testDrone) Now() time.Duration           { return d.now }
+func (d *testDrone) WallTime() time.Time          { return time.Time{} }
+func (d *testDrone) GetMotion() *predict.Motion   { return &d.motion }
+func (d *testDrone) GetMeshBusyShare() float64    { return d.meshBusyShare }
+func (*testDrone) CountClients() int              { return 10 }
+func (*testDrone) Configure(radio.Settings) error { return nil }
+
+// newTestDrone returns the drone with index 1 at the origin. Its channels are numbered from 1, and those above 7 need radar detection.
+func newTestDrone(t *testing.T, channelCount int) *testDrone {
+	d := &testDrone{motion: predict.Motion{Fix: geo.Fix{Valid: true}}, meshBusyShare: 0.5}
+	accessRadio := Radio{Device: d, IsMonitoring: true, GetSettings: func(radio.ChannelInfo) radio.Settings { return radio.Settings{} }}
+	for index := range channelCount {
+		accessRadio.Channels = append(accessRadio.Channels, radio.ChannelInfo{Number: index + 1, HasRadarDetection: index >= 7})
 	}
-	return count
+	environment := &mesh.Environment{Self: mesh.Peer{ID: mesh.DroneID(1)}, Clock: d, Random: rand.New(rand.NewPCG(1, 2)), Counters: mesh.Counters{}}
+	var err error
+	d.Server, err = NewServer(environment, accessRadio, d, 2)
+	require.NoError(t, err)
+	return d
+}
+
+// countChanges returns how often the drone changes its channel in ten minutes. A nil getFix leaves it where it is.
+func (d *testDrone) countChanges(getFix func(elapsed time.Duration) geo.Fix) int {
+	clear(d.environment.Counters)
+	for start := d.now; d.now < start+10*time.Minute; d.now += surveyInterval {
+		if d.switchTime = mesh.Never; getFix != nil {
+			d.motion = predict.Motion{Fix: getFix(d.now - start), Time: d.now}
+		}
+		d.reviewChannel(d.now)
+	}
+	return int(d.environment.Counters["access_channel_changes"])
+}
+
+func newTestCell(index int, channel uint8, eastM float64, busyPercent uint8) Cell {
+	return Cell{Drone: mesh.DroneID(index), Status: Status{Channel: channel, BusyPercent: busyPercent}, Motion: predict.Motion{Fix: geo.Fix{Valid: true, Position: geo.Point{X: eastM}}}}
 }
 
 func TestDroneChangesItsChannelOnlyForAnotherRegion(t *testing.T) {
-	r, random := newTestRadio(7), rand.New(rand.NewPCG(1, 2))
-	spacingM := newChannelMap(7).spacingM
-	flyEast := func(now time.Duration) geo.Fix {
-		return geo.Fix{Valid: true, Position: geo.Point{X: 20 * now.Seconds()}, Velocity: geo.Point{X: 20}}
+	spacingM, random := newChannelMap(7).spacingM, rand.New(rand.NewPCG(1, 2))
+	flyEast := func(elapsed time.Duration) geo.Fix {
+		return geo.Fix{Valid: true, Position: geo.Point{X: 20 * elapsed.Seconds()}, Velocity: geo.Point{X: 20}}
 	}
-	require.Equal(t, int(12_000/spacingM+0.5), countChanges(r, flyEast))
-	require.Zero(t, countChanges(r, func(time.Duration) geo.Fix {
+	require.Equal(t, int(12_000/spacingM+0.5), newTestDrone(t, 7).countChanges(flyEast))
+	require.Zero(t, newTestDrone(t, 7).countChanges(func(time.Duration) geo.Fix {
 		return geo.Fix{Valid: true, Position: geo.Point{X: spacingM/2 + 300*(random.Float64()-0.5)}}
 	}), "on a border")
-	require.LessOrEqual(t, countChanges(r, func(time.Duration) geo.Fix {
+	require.LessOrEqual(t, newTestDrone(t, 7).countChanges(func(time.Duration) geo.Fix {
 		return geo.Fix{Valid: true, Position: geo.Point{X: 1e5 * random.Float64()}}
 	}), int(10*time.Minute/minStayTime), "with a faulty position")
-	require.Zero(t, countChanges(r, func(now time.Duration) geo.Fix { return geo.Fix{Position: flyEast(now).Position} }), "without a fix")
-	r.IsMonitoring = false
-	require.Zero(t, countChanges(r, flyEast), "without monitoring")
+	require.Zero(t, newTestDrone(t, 7).countChanges(func(elapsed time.Duration) geo.Fix { return geo.Fix{Position: flyEast(elapsed).Position} }), "without a fix")
+	require.Zero(t, newTestDrone(t, 11).countChanges(flyEast), "with channels that need radar detection")
+	d := newTestDrone(t, 7)
+	d.radio.IsMonitoring = false
+	require.Zero(t, d.countChanges(flyEast), "without monitoring")
+}
+
+func TestOverloadedRegionLosesOnlyTheDronesAtItsBorder(t *testing.T) {
+	for eastM, expectedCount := range map[float64]int{100: 0, 800: 1} {
+		d := newTestDrone(t, 7)
+		d.motion.Position.X = eastM
+		require.Zero(t, d.countChanges(nil))
+		d.cells = []Cell{newTestCell(2, uint8(d.channel.Number), 0, 65)}
+		require.Equal(t, expectedCount, d.countChanges(nil), "%g m from the center", eastM)
+	}
+}
+
+func TestDroneVisitsANearHostAndReturns(t *testing.T) {
+	const home, other, withRadar = 2, 5, 9
+	for name, c := range map[string]struct {
+		cells         []Cell
+		meshBusyShare float64
+		expected      int
+	}{
+		"near host":                {[]Cell{newTestCell(0, other, 400, 20)}, 0.5, other},
+		"distant host":             {[]Cell{newTestCell(0, other, 700, 20)}, 0.5, home},
+		"host that moves itself":   {[]Cell{newTestCell(2, other, 400, 20)}, 0.5, home},
+		"host that is not alone":   {[]Cell{newTestCell(2, other, 400, 20), newTestCell(3, other, 1000, 20)}, 0.5, other},
+		"full group":               {[]Cell{newTestCell(0, other, 400, 20), newTestCell(3, other, 1000, 20), newTestCell(4, other, 1200, 20)}, 0.5, home},
+		"near drone at home":       {[]Cell{newTestCell(0, other, 400, 20), newTestCell(2, home, -800, 20)}, 0.5, home},
+		"host with radar":          {[]Cell{newTestCell(0, withRadar, 400, 20)}, 0.5, home},
+		"busy host":                {[]Cell{newTestCell(0, other, 400, 60)}, 0.5, home},
+		"mesh with spare capacity": {[]Cell{newTestCell(0, other, 400, 5)}, 0.15, home},
+	} {
+		d := newTestDrone(t, 11)
+		d.cells, d.meshBusyShare = c.cells, c.meshBusyShare
+		require.LessOrEqual(t, d.countChanges(nil), 1, name)
+		require.Equal(t, c.expected, d.channel.Number, name)
+		d.motion.Position.X = -300
+		require.Zero(t, d.countChanges(nil), name)
+		d.motion.Position.X = -600
+		d.countChanges(nil)
+		require.Equal(t, home, d.channel.Number, name)
+	}
 }
 
 func TestRateIsLimitedOnlyWhereTheRepairsCostMore(t *testing.T) {

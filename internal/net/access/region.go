@@ -1,19 +1,36 @@
 package access
 
 import (
+	"cmp"
 	"math"
+	"slices"
+	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/geo"
+	"github.com/vuhara/swarmnet/internal/net/radio"
 )
 
-// reuseDistanceM separates two regions with the same channel. A handheld's signal is below the noise there.
-const reuseDistanceM = 5000
+const (
+	// reuseDistanceM separates two regions with the same channel. A handheld's signal is below the noise there.
+	reuseDistanceM = 5000
+	// A drone changes its region once another's center is nearer by hysteresisM.
+	hysteresisM = 400
+	// A region counts as busyCostM farther for each unit of its channel's busy share above ordinaryBusyShare. An overloaded
+	// region thus loses the drones at its border.
+	busyCostM, ordinaryBusyShare = 3000, 0.3
+)
 
 // rowSpacing is the distance between two rows of regions, as a share of that between two adjacent regions.
 var rowSpacing = math.Sqrt(3) / 2
 
 // region is a hexagon of a channelMap. Each row begins half a region east of the one to its south.
 type region struct{ column, row int }
+
+// listVicinity returns r and the six regions around it.
+func (r region) listVicinity() []region {
+	c, w := r.column, r.row
+	return []region{r, {c + 1, w}, {c - 1, w}, {c, w + 1}, {c - 1, w + 1}, {c, w - 1}, {c + 1, w - 1}}
+}
 
 // channelMap divides the mission's area into regions, and gives each a channel. All drones compute the same one.
 type channelMap struct {
@@ -59,4 +76,30 @@ func (m channelMap) findRegion(position geo.Point) region {
 
 func (m channelMap) getChannelIndex(r region) int {
 	return ((r.column+m.rowShift*r.row)%m.channelCount + m.channelCount) % m.channelCount
+}
+
+// followMap updates the drone's region, and returns its channel.
+func (s *Server) followMap(now time.Duration) *radio.ChannelInfo {
+	p, position := &s.plan, s.neighborhood.GetMotion().GetPosition(now+planHorizon)
+	getChannel := func(r region) *radio.ChannelInfo { return &s.radio.Channels[p.channelMap.getChannelIndex(r)] }
+	getCostM := func(r region) float64 {
+		return position.Distance(p.channelMap.getCenter(r)) + busyCostM*max(s.getBusyShare(getChannel(r), now)-ordinaryBusyShare, 0)
+	}
+	best := slices.MinFunc(p.channelMap.findRegion(position).listVicinity(), func(a, b region) int { return cmp.Compare(getCostM(a), getCostM(b)) })
+	if !p.hasRegion || getCostM(p.region) > getCostM(best)+hysteresisM {
+		p.region, p.hasRegion = best, true
+	}
+	return getChannel(p.region)
+}
+
+// getBusyShare returns the mean busy share of channel at the other drones near by, or 0 if none uses it. A drone that is alone
+// on its channel would take its load along to any other.
+func (s *Server) getBusyShare(channel *radio.ChannelInfo, now time.Duration) float64 {
+	sum, count := 0.0, 0.0
+	for index := range s.cells {
+		if cell := &s.cells[index]; int(cell.Channel) == channel.Number && s.getDistance(cell, now) < reuseDistanceM/2 {
+			sum, count = sum+float64(cell.BusyPercent)/100, count+1
+		}
+	}
+	return sum / max(count, 1)
 }

@@ -33,6 +33,8 @@ type Neighborhood interface {
 	CountClients() int
 	// ListClients calls visit with the mean signal level, the power or else 0, and the motion of each of those handhelds.
 	ListClients(visit func(signalDBm float64, powerDBm uint8, motion *predict.Motion))
+	// GetMeshBusyShare returns the part of the time in which the busiest channel between drones is in use.
+	GetMeshBusyShare() float64
 	// IsReachable reports whether this drone has a route to drone.
 	IsReachable(drone mesh.NodeID) bool
 }
@@ -73,9 +75,7 @@ type Server struct {
 // NewServer turns the radio on. droneCount is the size of the fleet.
 func NewServer(environment *mesh.Environment, accessRadio Radio, neighborhood Neighborhood, droneCount int) (*Server, error) {
 	s := &Server{environment: environment, radio: accessRadio, neighborhood: neighborhood, switchTime: mesh.Never, refusalTime: mesh.Never, boostEndTime: mesh.Never, nextSurveyTime: environment.Clock.Now(), startTime: environment.Clock.Now()}
-	s.channel = &s.radio.Channels[selectFirstChannel(environment.Self.ID.Index(), droneCount, len(s.radio.Channels), s.radio.getGroupSize())]
-	s.plan = newChannelPlan(&s.radio, s.startTime)
-	s.channel = s.plan.selectChannel(s.channel, neighborhood.GetMotion(), s.startTime)
+	s.startPlan(droneCount, s.startTime)
 	s.fullGossipEndTime = s.startTime + startDuration
 	s.callerEndTime, s.tableTime = s.startTime+fullPowerTime, s.startTime
 	return s, s.radio.configureChannel(s.channel, reach{})
@@ -104,7 +104,7 @@ func (s *Server) Tick() {
 	if now >= s.nextSurveyTime {
 		s.nextSurveyTime = now + surveyInterval
 		s.sampleSurvey()
-		s.followMap(now)
+		s.reviewChannel(now)
 		s.measureClients(now)
 		s.updateReach(now)
 	}

@@ -76,7 +76,7 @@ func (b *burstTransport) discoverThird() {
 
 func (b *burstTransport) updateThirdMargin() {
 	busyExcess := b.local.thirdContention.busyShare - b.radio.contention.busyShare
-	marginDB := cmp.Or(b.meter.signalDBm, evenSignalDBm) - evenSignalDBm - decibelsPerBusyShare*busyExcess + b.local.getAccessPathBonusDB()
+	marginDB := cmp.Or(b.meter.signalDBm, evenSignalDBm) - evenSignalDBm - decibelsPerBusyShare*busyExcess + b.local.getAccessPathBonusDB(busyExcess)
 	b.third.marginDB = marginDB + math.Copysign(hysteresisDB, b.third.marginDB)
 }
 

@@ -32,6 +32,9 @@ func (r *Router) PredictOverhearing(handheld, listener mesh.NodeID, repairSecond
 	return r.access.server.PredictOverhearing(client.link.GetMeanSignal(), &client.motion, listener, repairSecondsPerByte)
 }
 
+// GetMeshBusyShare implements access.Neighborhood.
+func (a *accessControl) GetMeshBusyShare() float64 { return a.neighbors.layer.GetMeshBusyShare() }
+
 // LimitRates implements mesh.Monitor.
 func (r *Router) LimitRates(rateCount uint8) {
 	if r.access.roamer != nil {
