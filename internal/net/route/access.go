@@ -106,7 +106,12 @@ func (a *accessControl) readBeacon(reader *wire.Reader, n *neighbor, now time.Du
 		return motion
 	}
 	if n.id.IsHandheld() {
-		if previous := reader.Node(); a.server != nil && previous.IsDrone() {
+		previous := reader.Node()
+		// A handheld that has restarted names no previous drone, which would keep sending over the link to its earlier process.
+		if a.server != nil && previous == 0 && !n.hasBeacon {
+			previous = a.router.directory.getLocation(n.id).getAnchor()
+		}
+		if a.server != nil && previous.IsDrone() {
 			a.arrivals = append(a.arrivals, arrival{n.id, previous})
 		}
 		n.powerDBm = reader.Byte()

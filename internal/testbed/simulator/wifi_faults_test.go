@@ -52,7 +52,7 @@ func TestJobAndMaydayOutliveTheOnlyDroneOfTheirHandheld(t *testing.T) {
 func TestRolledBackJobThatWasNeverSentAdoptsItsOutcomeOnWiFi(t *testing.T) {
 	t.Parallel()
 	f := newAccessFixture(t, 1800, stationaryDrones, "{name: team, count: 1}", nil)
-	for range 4 { // each start scans the channels from a random one
+	for range 20 { // each start scans the channels from a random one
 		f.Run(5 * time.Second)
 		f.isOffline[sender] = true
 		f.waitUntil(5*time.Second, "loss of the link", func() bool { return f.findDroneOf(sender) == 0 })
