@@ -412,6 +412,7 @@ func (h *history) checkOpenMaydays(p *commandPost) {
 	for index, mayday := range maydays {
 		switch open, isShown := isOpen[mayday.id.String()]; {
 		case !mayday.isMayday || !isShown:
+		case !isHeld[mayday.id]: // its record is damaged; see TestKnownIssueDamagedMaydayStaysOpenUntilAPeerSuppliesIt
 		case open:
 			require.False(h.t, slices.ContainsFunc(maydays, func(later *root) bool {
 				return isHeld[later.id] && slices.Contains(later.knownIDs, mayday.id.String())

@@ -18,6 +18,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/store"
+	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 )
 
 // deliverSent gives recipient each message of sender that is addressed to it and that it lacks.
@@ -204,4 +205,30 @@ func TestUnreadableRecordFailsAListingAndDamageCostsOnlyItsEvent(t *testing.T) {
 		return slices.Equal(listTexts(p.getMap().Findings), []string{"The incident log lost 1 record to disk damage; other handhelds supply what they have"})
 	})
 	require.Equal(t, 1, p.getAlerts("").OpenSurvivorCount)
+}
+
+// cancelDamagedMayday gives a post without a link the cancellation of a mayday whose record is damaged there.
+func (m *mission) cancelDamagedMayday() *commandPost {
+	post, sender := m.nodes[0], m.nodes[1]
+	id := m.send(sender, "", client.Mayday{}, allHands)
+	m.deliverAll()
+	post.setRecordError(getEventKey(event.ParseIDs(id)[0]), store.ErrCorrupt)
+	m.send(sender, "", client.Mayday{Cancel: true}, allHands)
+	m.deliver(sender.listSent()[1], post)
+	waitUntilIdle()
+	return post
+}
+
+func TestDamagedMaydayEndsOnceAPeerSuppliesIt(t *testing.T) {
+	runMission(t, func(m *mission) {
+		post := m.cancelDamagedMayday()
+		require.Len(m.t, post.getAlerts("").Faults, 1)
+		m.deliverAll()
+		require.Equal(m.t, []string{"mayday h1 cancelled new"}, summarizeIncidents(post.listIncidents("")))
+	})
+}
+
+func TestKnownIssueDamagedMaydayStaysOpenUntilAPeerSuppliesIt(t *testing.T) {
+	knownissue.Expect(t, "an incident whose event is lost to disk damage is not derived again until a peer supplies that event")
+	runMission(t, func(m *mission) { m.requireNothingOpen(m.cancelDamagedMayday()) })
 }
