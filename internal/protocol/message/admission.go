@@ -32,6 +32,7 @@ type admissionQueue struct {
 	waiting      map[string]*pendingSubmission                  // by item ID
 	senders      ordered.Map[mesh.NodeID, []*pendingSubmission] // the same, in turn
 	waitingBytes int
+	isBacklogged bool // a submission had waited for its getReportDelay at the latest review
 	admitted     ordered.Map[ID, *admission]
 	recipients   ordered.Map[mesh.NodeID, *recipientCredit]
 	reviewTimer  timer.Timer
@@ -40,11 +41,11 @@ type admissionQueue struct {
 
 // admission lasts until the receipt or its timeout.
 type admission struct {
-	recipient  mesh.NodeID // 0 if there are several
-	admittedAt time.Duration
-	isInWindow bool
-	isOverdue  bool
-	isReported bool // see reportSlowCopy
+	recipient             mesh.NodeID // 0 if there are several
+	arrivedAt, admittedAt time.Duration
+	isInWindow            bool
+	isOverdue             bool
+	isReported            bool // see reportSlowCopy
 }
 
 // queueSubmission admits an ordinary submission, or lets it wait.
@@ -64,13 +65,11 @@ func (c *Custodian) queueSubmission(s *pendingSubmission) {
 		c.admitSubmission(s)
 	case q.waitingBytes+len(s.item.Body) <= maxWaitingBytes:
 		c.Counters["message_submissions_waiting"]++
-		queued := append(q.senders.Get(sender), s)
-		q.senders.Set(sender, queued)
+		q.senders.Set(sender, append(q.senders.Get(sender), s))
 		q.waiting[s.item.ID], q.waitingBytes = s, q.waitingBytes+len(s.item.Body)
-		if queued[0].isReported {
-			c.reportWait(s)
-		}
 		c.timers.ScheduleWithin(&q.admitTimer, 0)
+	default:
+		c.cancelWait(s)
 	}
 	c.timers.ScheduleWithin(&q.reviewTimer, reviewInterval)
 }
@@ -89,17 +88,17 @@ func (c *Custodian) reportSlowCopy(id ID) (isSent bool) {
 	return isSent
 }
 
-func (c *Custodian) sendWait(id ID) { c.sendWaitCredit(id, max(c.getSenderCredit(), 1)) }
+func (c *Custodian) sendWait(id ID) { c.sendGrant(id, c.getGrant()) }
 
 // cancelWait tells the sender of s, if it knows of the wait, that this drone no longer has s.
 func (c *Custodian) cancelWait(s *pendingSubmission) {
 	if s.isReported {
-		c.sendWaitCredit(s.envelope.id, 0)
+		c.sendGrant(s.envelope.id, creditGrant{})
 	}
 }
 
-func (c *Custodian) sendWaitCredit(id ID, credit int) {
-	c.sendConfirmation(id.Sender.ID, false, appendFeedbackTimeout(appendID(c.beginDatagram(kindWait), id).Size(credit), c.getFeedbackTimeout(false)))
+func (c *Custodian) sendGrant(id ID, grant creditGrant) {
+	c.sendConfirmation(id.Sender.ID, false, appendFeedbackTimeout(grant.appendTo(appendID(c.beginDatagram(kindWait), id)), c.getFeedbackTimeout(false)))
 }
 
 func (q *admissionQueue) removeWaiting(itemID string) {
@@ -127,7 +126,7 @@ func (c *Custodian) admitSubmission(s *pendingSubmission) {
 	if id, now := s.envelope.id, c.Clock.Now(); c.held[id] == nil { // it is refused, or lacks a predecessor
 		c.cancelWait(s)
 	} else if !c.queue.admitted.Has(id) {
-		c.queue.admitted.Set(id, &admission{recipient: s.item.Destination, admittedAt: now, isInWindow: true})
+		c.queue.admitted.Set(id, &admission{recipient: s.item.Destination, arrivedAt: s.arrivedAt, admittedAt: now, isInWindow: true})
 		c.queue.countAdmitted(s.item.Destination, 1)
 		c.flow.beginMessage(now)
 	}
@@ -217,7 +216,7 @@ func (c *Custodian) reviewAdmitted(now time.Duration) {
 	overdueAge := max(c.getCopyDelay(), c.feedback.selectEstimate(false, now).GetTimeout())
 	for id, admitted := range c.queue.admitted.All() {
 		h, age := c.held[id], now-admitted.admittedAt
-		if age > maxCopyDelay && !admitted.isReported {
+		if now-admitted.arrivedAt > maxCopyDelay && !admitted.isReported {
 			admitted.isReported = c.reportSlowCopy(id)
 		}
 		if age > overdueAge && !admitted.isOverdue {
@@ -245,17 +244,28 @@ func (c *Custodian) recordOverdue(admitted *admission) {
 
 // reviewWaiting reports the long waits. A reported wait ends with the link, because its sender then submits the message again.
 func (c *Custodian) reviewWaiting(now time.Duration) {
-	for sender, queued := range c.queue.senders.All() {
+	q := &c.queue
+	q.isBacklogged = false
+	for sender, queued := range q.senders.All() {
 		_, isLinked := c.network.GetLink(sender)
 		for _, s := range slices.Clone(queued) {
-			if s.isReported && !isLinked {
-				c.queue.removeWaiting(s.item.ID)
+			isLong := now-s.arrivedAt >= s.getReportDelay()
+			if q.isBacklogged = q.isBacklogged || isLong; s.isReported && !isLinked {
+				q.removeWaiting(s.item.ID)
 				c.cancelWait(s)
-			} else if !s.isReported && now-s.arrivedAt >= reviewInterval {
+			} else if !s.isReported && isLong {
 				c.reportWait(s)
 			}
 		}
 	}
+}
+
+// getReportDelay returns the wait that its sender must be told of before its timeout.
+func (s *pendingSubmission) getReportDelay() time.Duration {
+	if s.isFromSharedChannel {
+		return maxCopyDelay / 2
+	}
+	return reviewInterval
 }
 
 func (h *heldMessage) hasReachableRecipient() bool {

@@ -109,7 +109,7 @@ func TestAbsentRecipientDoesNotCloseTheFlowWindow(t *testing.T) {
 func TestBacklogMovesToTheNextDroneWhenItsDroneLeaves(t *testing.T) {
 	s := newFloodedSwarm(t, congestedLoad)
 	s.floodFor(20 * time.Second)
-	require.Positive(t, s.counts[kindWait])
+	require.NotEmpty(t, s.drones[0].queue.waiting)
 	s.Isolate(mesh.DroneID(0))
 	s.pathLoad = 0
 	for index := range floodSenderCount {

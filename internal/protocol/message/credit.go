@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/base/wire"
 )
 
 // A credit is a number of ordinary messages that may be unanswered. A recipient whose deliveries meet queues states one in its
@@ -15,34 +16,66 @@ const (
 	maxReportedWait = 20 * time.Second
 )
 
+// creditGrant is what a drone tells a sender of its window.
+type creditGrant struct {
+	credit int
+	// isBacklogged announces that further submissions will wait, which saves a kindWait for each.
+	isBacklogged bool
+}
+
+func (g creditGrant) appendTo(buffer wire.Buffer) wire.Buffer {
+	return buffer.Size(g.credit<<1 | int(encodeFlag(g.isBacklogged, 1)))
+}
+
+func readCreditGrant(reader *wire.Reader) creditGrant {
+	value := reader.Size()
+	return creditGrant{value >> 1, value&1 != 0}
+}
+
+// getGrant divides two windows among the senders that wait, so that one is ready while the other is on its way.
+func (c *Custodian) getGrant() creditGrant {
+	return creditGrant{max(int(2*c.flow.limit/float64(max(c.queue.senders.Len(), 1))), minSenderCredit), c.queue.isBacklogged}
+}
+
 // senderCredit is the sender's knowledge of its drone's window.
 type senderCredit struct {
-	credit, inFlightCount int           // of the ordinary submissions
-	waitedAt              time.Duration // of the latest kindWait
+	credit, inFlightCount int // of the ordinary submissions
+	// backloggedDrone has stated that at waitedAt, and not revoked it since.
+	backloggedDrone mesh.NodeID
+	waitedAt        time.Duration
 }
 
-// setCredit takes a drone's credit. It rises gradually, because the sender's drones may disagree.
-func (c *senderCredit) setCredit(credit int) {
-	c.credit = max(min(credit, c.credit+2), minSenderCredit)
+// takeGrant raises the credit only gradually, because the sender's drones may disagree.
+func (s *sender) takeGrant(drone mesh.NodeID, grant creditGrant) {
+	c := &s.uplink.senderCredit
+	c.credit = max(min(grant.credit, c.credit+2), minSenderCredit)
+	if grant.isBacklogged {
+		c.backloggedDrone, c.waitedAt = drone, s.Clock.Now()
+	} else if c.backloggedDrone == drone {
+		c.backloggedDrone = 0
+	}
 }
 
-// getSenderCredit divides two windows among the senders that wait, so that one is ready while the other is on its way.
-func (c *Custodian) getSenderCredit() int {
-	return int(2 * c.flow.limit / float64(max(c.queue.senders.Len(), 1)))
+// expectsWait reports whether m, which is being submitted, will wait at its drone.
+func (s *sender) expectsWait(m *outgoing) bool {
+	return m.queue == &s.uplink.ordinary && m.custodian == s.uplink.backloggedDrone && s.Clock.Now()-s.uplink.waitedAt < congestionMemory
 }
 
 // handleWait takes a drone's report that the submission of the message id waits there, or with a credit of 0 that it no longer does.
-func (s *sender) handleWait(drone mesh.NodeID, id ID, credit int) {
-	m := s.findOpen(id)
-	if m == nil || m.submissionState != submissionInFlight || drone != m.custodian || m.queue != &s.uplink.ordinary {
-		return
-	}
-	if credit == 0 {
+func (s *sender) handleWait(drone mesh.NodeID, id ID, grant creditGrant) {
+	switch m := s.findOpen(id); {
+	case m == nil || m.submissionState != submissionInFlight || drone != m.custodian || m.queue != &s.uplink.ordinary:
+	case grant.credit == 0:
 		m.isWaitReported = false
-		return
+	default:
+		s.takeGrant(drone, grant)
+		s.uplink.waitedAt = s.Clock.Now()
+		s.beginWait(m)
 	}
-	s.uplink.setCredit(credit)
-	m.isWaitReported, m.timedFrom, s.uplink.waitedAt = true, s.Clock.Now(), s.Clock.Now()
+}
+
+func (s *sender) beginWait(m *outgoing) {
+	m.isWaitReported, m.timedFrom = true, s.Clock.Now()
 	for _, l := range m.links {
 		if l.isBackup && l.attemptCount == 0 && !l.isUrgent {
 			l.dueAt = mesh.Never // its own delivery would bypass the window; resumeBackups follows the drone's next answer
@@ -119,7 +152,7 @@ func (s *sender) reviewWait(m *outgoing, isSameLink bool) {
 		s.timers.ScheduleAfter(&m.submitTimer, s.getPath().timeout)
 		return
 	}
-	s.uplink.waitedAt = s.Clock.Now()
+	s.uplink.backloggedDrone, s.uplink.waitedAt = 0, s.Clock.Now()
 	s.resumeBackups(m)
 	s.restartSubmission(m)
 	s.blockSuccessors(m)

@@ -156,7 +156,7 @@ func (c *Custodian) handleProgress(origin mesh.NodeID, progress report) {
 
 func (c *Custodian) handleSubmit(sender mesh.NodeID, reader *wire.Reader) {
 	item := custody.Item{Protocol: mesh.ProtocolMessage, Origin: sender}
-	senderLag, waitTime, isFromSharedChannel := reader.Duration(), reader.Duration(), reader.Bool()
+	senderLag, waitTime, flags := reader.Duration(), reader.Duration(), reader.Byte()
 	for range reader.Count(custody.MaxPredecessors) {
 		item.Predecessors = append(item.Predecessors, readID(reader).String())
 	}
@@ -170,7 +170,10 @@ func (c *Custodian) handleSubmit(sender mesh.NodeID, reader *wire.Reader) {
 	if !e.hasAudience() && len(e.slots) == 1 {
 		item.Destination = e.slots[0].recipient
 	}
-	submitted := &pendingSubmission{envelope: e, item: &item, queuedAt: c.Clock.Now() - min(waitTime, maxOfferAge), arrivedAt: c.Clock.Now(), isFromSharedChannel: isFromSharedChannel}
+	submitted := &pendingSubmission{
+		envelope: e, item: &item, queuedAt: c.Clock.Now() - min(waitTime, maxOfferAge), arrivedAt: c.Clock.Now(),
+		isFromSharedChannel: flags&submitIsShared != 0, isReported: flags&submitExpectsWait != 0,
+	}
 	if e.urgent {
 		c.acceptSubmission(submitted)
 		return

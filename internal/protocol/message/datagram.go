@@ -13,7 +13,7 @@ import (
 // The first byte of a datagram selects its kind. A holder is a node that has a message to deliver: its
 // sender, a custodian or a ferry.
 const (
-	kindSubmit         byte = iota + 1 // sender to drone: the lag of its event loop, the age of the message, whether it is ordinary and on a shared channel, the predecessors that are not yet stored, and an envelope
+	kindSubmit         byte = iota + 1 // sender to drone: the lag of its event loop, the age of the message, the submit flags, the predecessors that are not yet stored, and an envelope
 	kindRefusal                        // drone to sender: ID, cause
 	kindProgress                       // among sender and custodians: ID, partner (0 unless confirmed), bitmap of delivered recipients, credit, feedback timeout
 	kindDeliver                        // holder to recipient: an offer, an envelope and the path load
@@ -32,6 +32,12 @@ const (
 	kindThirdCopy                      // custodian to sender, which returns it: the ID of a message that is on three drones
 	kindWait                           // drone to sender: the ID of a submission that waits for the flow window, the credit (0 ends the wait) and the feedback timeout
 	kindReceipt                        // recipient to holder: a kindReply that has only receipts, with the credit and the path load
+)
+
+// The flags of a kindSubmit.
+const (
+	submitIsShared    = 1 << iota // it is ordinary, and from a shared channel
+	submitExpectsWait             // see creditGrant.isBacklogged
 )
 
 // verdict is what a reply says of a message.
@@ -154,19 +160,19 @@ type report struct {
 	id        ID
 	partner   mesh.NodeID
 	delivered wire.Bitmap
-	credit    int // see getSenderCredit
+	grant     creditGrant
 	// feedbackTimeout is the reporting drone's; see feedbackDelay.
 	feedbackTimeout time.Duration
 }
 
 func (p *port) sendReport(destination mesh.NodeID, isUrgent bool, r report) {
-	datagram := appendID(p.beginDatagram(kindProgress), r.id).Node(r.partner).Bytes(r.delivered).Size(r.credit)
+	datagram := r.grant.appendTo(appendID(p.beginDatagram(kindProgress), r.id).Node(r.partner).Bytes(r.delivered))
 	p.sendConfirmation(destination, isUrgent, appendFeedbackTimeout(datagram, r.feedbackTimeout))
 }
 
 // readReport returns the zero report, whose ID no message has, if the datagram is malformed.
 func readReport(reader *wire.Reader) report {
-	r := report{readID(reader), reader.Node(), reader.Bytes(), reader.Size(), readFeedbackTimeout(reader)}
+	r := report{readID(reader), reader.Node(), reader.Bytes(), readCreditGrant(reader), readFeedbackTimeout(reader)}
 	if reader.Err() != nil {
 		return report{}
 	}

@@ -258,9 +258,9 @@ func (e *Endpoint) handleDatagram(origin mesh.Peer, payload []byte) {
 	case kindProgress:
 		e.sender.handleProgress(origin.ID, readReport(reader))
 	case kindWait:
-		if id, credit, timeout := readID(reader), reader.Size(), readFeedbackTimeout(reader); reader.Err() == nil {
+		if id, grant, timeout := readID(reader), readCreditGrant(reader), readFeedbackTimeout(reader); reader.Err() == nil {
 			e.port.adoptFeedbackTimeout(origin.ID, timeout)
-			e.sender.handleWait(origin.ID, id, credit)
+			e.sender.handleWait(origin.ID, id, grant)
 		}
 	case kindRefusal:
 		id, cause := readID(reader), reader.Text()

@@ -33,9 +33,9 @@ const (
 	// Beyond maxGuaranteedRoundTrip the rate falls, so that the queues of a collapsed mesh drain.
 	maxGuaranteedRoundTrip = 2 * time.Second
 	// They keep maxRadioShare of a congested radio, which a busy command post needs. The share falls to minRadioShare as their wait
-	// at the sender rises to backlogAge, because a backlog is late at either share, and jobs need the rest.
-	minRadioShare, maxRadioShare = 0.05, 0.1
-	backlogAge                   = time.Second
+	// at the sender rises to backlogAge, because a backlog is late at either share, or as the drone's shed jobs rise to fullShedShare.
+	minRadioShare, maxRadioShare = 0.04, 0.125
+	backlogAge, fullShedShare    = time.Second, 0.25
 	// On a shared mesh channel, up to maxContenderCount drones divide meshShare of it, and a message takes meanHopCount hops.
 	maxContenderCount, meshShare, meanHopCount = 60, 0.025, 4
 )
@@ -170,7 +170,7 @@ func isCongested(link *mesh.Link) bool {
 // sampleResources checks the resources that an ordinary submission takes. Successive ones sample the mesh links in turn, because
 // their partners and routes are not yet known. One copy fills such a link, so it counts only while the drone sheds jobs.
 func (c *Custodian) sampleResources(s *pendingSubmission, senderLag time.Duration) {
-	w, now, sizeBytes := &c.flow, c.Clock.Now(), float64(len(s.item.Body))
+	w, now, sizeBytes := &c.flow, c.Clock.Now(), float64(len(s.item.Body)+summaryBytes)
 	if max(senderLag, c.GetSustainedLag()) > maxLag {
 		w.congestedAt[resourceProcessor] = now
 	}
@@ -180,7 +180,7 @@ func (c *Custodian) sampleResources(s *pendingSubmission, senderLag time.Duratio
 	}
 	if links := c.network.GetDroneLinks(); len(links) > 0 {
 		sampled, pathSeconds := &links[s.envelope.id.Sequence%uint64(len(links))], 1.0/guaranteedPerSecond
-		airSeconds := (sizeBytes + summaryBytes) / max(sampled.RadioBytesPerSecond, 1)
+		airSeconds := sizeBytes / max(sampled.RadioBytesPerSecond, 1)
 		if c.network.GetChannel(sampled.Peer.ID).ID != 0 {
 			droneCount, _ := c.topology.GetDirectorySize()
 			pathSeconds = max(pathSeconds, airSeconds*meanHopCount*float64(min(droneCount, maxContenderCount))/meshShare)
@@ -194,7 +194,7 @@ func (c *Custodian) sampleResources(s *pendingSubmission, senderLag time.Duratio
 		}
 	}
 	if radioSeconds > 0 {
-		share := maxRadioShare - (maxRadioShare-minRadioShare)*min((now-s.queuedAt).Seconds()/backlogAge.Seconds(), 1)
+		share := maxRadioShare - (maxRadioShare-minRadioShare)*min(max((now-s.queuedAt).Seconds()/backlogAge.Seconds(), c.JobShedShare/fullShedShare), 1)
 		w.recordCost(resourceRadio, now, radioSeconds/share)
 		w.congestedAt[resourceRadio] = now
 	}

@@ -103,11 +103,11 @@ func TestGuaranteedRateFollowsTheCongestedResource(t *testing.T) {
 	}{
 		"no congestion":            {lag: maxLag, access: idle, meshLink: idle},
 		"lag":                      {lag: 10 * maxLag, access: idle, meshLink: idle, expectedRate: guaranteedPerSecond},
-		"busy senders":             {access: saturated, meshLink: idle, expectedRate: 333},
-		"backlog":                  {age: backlogAge, access: saturated, meshLink: idle, expectedRate: 167},
+		"busy senders":             {access: saturated, meshLink: idle, expectedRate: 312},
+		"backlog":                  {age: backlogAge, access: saturated, meshLink: idle, expectedRate: 100},
 		"radio without transfers":  {access: withoutTransfers, meshLink: idle},
 		"copy on a mesh link":      {access: idle, meshLink: saturated},
-		"the same while jobs shed": {age: backlogAge, access: idle, meshLink: saturated, shedShare: 1, expectedRate: 125},
+		"the same while jobs shed": {access: idle, meshLink: saturated, shedShare: 1, expectedRate: 100},
 	} {
 		c := newSwarm(t, 1, 1, 1).drones[0].Custodian
 		now := c.Clock.Now()

@@ -129,7 +129,7 @@ func (s *sender) handleProgress(drone mesh.NodeID, progress report) {
 		return
 	}
 	s.adoptFeedbackTimeout(drone, progress.feedbackTimeout)
-	s.uplink.setCredit(progress.credit)
+	s.takeGrant(drone, progress.grant)
 	if progress.partner.IsDrone() && progress.partner != drone && m.state == Queued && m.submissionState != submissionHeld {
 		s.handleAcknowledgement(m, drone, progress.partner)
 	}

@@ -187,7 +187,9 @@ func (s *sender) submitMessage(m *outgoing) bool {
 		m.custodian = s.chooseDrone(m.custodian, m.failureCount)
 	}
 	m.allowsPostponement = !m.isUrgent && s.network.GetChannel(m.custodian).ID != 0
-	datagram := s.beginDatagram(kindSubmit).Duration(s.GetSustainedLag()).Duration(s.Clock.Now() - m.queuedAt).Bool(m.allowsPostponement).Size(len(predecessors))
+	expectsWait := s.expectsWait(m)
+	flags := encodeFlag(m.allowsPostponement, submitIsShared) | encodeFlag(expectsWait, submitExpectsWait)
+	datagram := s.beginDatagram(kindSubmit).Duration(s.GetSustainedLag()).Duration(s.Clock.Now() - m.queuedAt).Byte(flags).Size(len(predecessors))
 	for _, earlier := range predecessors {
 		datagram = appendID(datagram, earlier.id)
 	}
@@ -202,7 +204,9 @@ func (s *sender) submitMessage(m *outgoing) bool {
 	}
 	m.queue.beginFlight(&m.flight, m.custodian, m.getChargeBytes(), m.isUrgent)
 	s.startSubmitTimer(m)
-	s.resumeBackups(m)
+	if s.resumeBackups(m); expectsWait {
+		s.beginWait(m)
+	}
 	s.advanceSuccessors(m)
 	return true
 }
