@@ -19,7 +19,7 @@ const (
 	pathGain, fastGain, maxDecrease = 0.6, 2, 0.4
 	// In the time t after the congestion of a processor or a radio, the window grows by at most the factor exp((t/growthTime)²).
 	// Backlogs would renew the congestion if they were released together.
-	growthTime = 5500 * time.Millisecond
+	growthTime = 9 * time.Second
 	// congestionMemory is how long a congested resource determines the guaranteed rate.
 	congestionMemory = 5 * time.Second
 
@@ -171,7 +171,8 @@ func isCongested(link *mesh.Link) bool {
 // their partners and routes are not yet known. One copy fills such a link, so it counts only while the drone sheds jobs.
 func (c *Custodian) sampleResources(s *pendingSubmission, senderLag time.Duration) {
 	w, now, sizeBytes := &c.flow, c.Clock.Now(), float64(len(s.item.Body)+summaryBytes)
-	if max(senderLag, c.GetSustainedLag()) > maxLag {
+	lag := max(senderLag, c.GetSustainedLag())
+	if lag > maxLag || lag > maxLag/2 && now-s.queuedAt > backlogAge { // a backlog is late anyway, and must not make the drone shed jobs
 		w.congestedAt[resourceProcessor] = now
 	}
 	var radioSeconds float64

@@ -61,7 +61,7 @@ func TestWindowGrowsGraduallyAfterALag(t *testing.T) {
 	w := &backloggedWindow{flowWindow: newFlowWindow(0)}
 	w.measureRate(time.Minute, roundTrip, func() { w.congestedAt[resourceProcessor] = w.now })
 	require.Less(t, w.measureRate(2*time.Second, roundTrip, func() {}), 1.2*guaranteedPerSecond, "it spans the gap between two uploads")
-	w.measureRate(10*time.Second, roundTrip, func() {})
+	w.measureRate(18*time.Second, roundTrip, func() {})
 	require.Greater(t, w.measureRate(time.Second, roundTrip, func() {}), 40.0*guaranteedPerSecond)
 }
 
