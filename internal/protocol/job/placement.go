@@ -38,6 +38,8 @@ type placement struct {
 	best           bid         // of the current round
 	ingress        mesh.NodeID // the sender of best, and then the destination of upload
 	avoided        mesh.NodeID // the ingress that failed last
+	// reservingDrone is the first bidder that was overloaded. Since then it reserves capacity: see reservedUploadCount.
+	reservingDrone mesh.NodeID
 	// unableDrones have refused the job for another reason than load. They rank last until all in range have.
 	unableDrones  []mesh.NodeID
 	hasNewRefusal bool // the current round has added to unableDrones
@@ -171,7 +173,7 @@ func (r *Requester) beginRound(job *openJob, now time.Duration) {
 		c := &candidates[index]
 		isFirst := index == 0 && job.roundCount == 1
 		// The best drone is asked at least once, and in every round for the capacity that frequent requesters leave.
-		isExempt := isFirst || index == 0 && !s.isFrequent || s.isUrgent || s.isAdmitted
+		isExempt := isFirst || (index == 0 || c.drone == job.reservingDrone) && !s.isFrequent || s.isUrgent || s.isAdmitted
 		switch excess := s.getPlacementExcess(r.predictDelays(&s, c, lagFactor)); {
 		case excess > 0, !isExempt && r.environment.Random.Float64() < c.load.shedShare:
 			r.countEvent("job_offers_shed")
@@ -221,6 +223,9 @@ func (r *Requester) handleBid(job *openJob, drone mesh.NodeID, received bid) {
 		return
 	}
 	job.recordAnswer(drone, received.refusal, now)
+	if received.refusal == ReasonOverloaded {
+		job.reservingDrone = cmp.Or(job.reservingDrone, drone)
+	}
 	if received.refusal != "" {
 		job.best.mergeRefusal(received.refusal, received.finish)
 	} else if job.best.refusal != "" || received.cost < job.best.cost {
