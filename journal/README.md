@@ -187,6 +187,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Independent check in field mode](independent-check-field.md)
 - [The independent check of holder sets, flags, the all-hands log and restore](independent-check-redesign.md)
 - [An independent check of scans, phones and pages](independent-check-of-scans-and-pages.md)
+- [The independent check of overhearing, direct links and the flow window](independent-check-of-overhearing.md)
 - [Changed tests, and the third independent check](test-changes.md)
 - [The test of each known fault](case-coverage.md)
 - [Review of the assembled system](review.md)

@@ -11,3 +11,5 @@ An outcome that the recovery decides itself (`refused` with `restarted`, or `unk
 **Tests.** `simulator.TestRolledBackJobThatWasNeverSentAdoptsItsOutcomeOnWiFi` fails without the fix, and so does `job.TestRefusalAfterARestartIsLateOnlyAfterTheDeadline`.
 
 **Cost.** On Wi-Fi, a job that was pending at a crash is refused 1.5 s after the first link, or after 9.5 s without coverage. A tombstone that takes over 1.5 s counts as out of reach.
+That margin is small. In 192 simulated rollbacks among 20 moving drones without load, on three profiles, every job got its first outcome. Most tombstones took under 0.2 s, but three took 1.1 to 1.5 s.
+A longer wait would break P4's 2 s for a refusal.

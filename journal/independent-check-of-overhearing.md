@@ -1,0 +1,24 @@
+# The independent check of overhearing, direct links and the flow window
+
+A model that wrote none of these mechanisms tried to make them lose data or answer wrongly. It found no loss, and these wrong answers.
+
+| Wrong answer | State |
+|---|---|
+| A rolled-back handheld [refused a finished job](bugs/bug-new-refusal-during-channel-scan.md) on Wi-Fi | Fixed |
+| An outcome that a restarted handheld decided itself never had `late` | Fixed |
+| A late carrier gave a recipient with a lost disk a duplicate without a flag | Fixed. The field trial `stale_carrier` covers it |
+| With several decoder threads, 3 of 15 damaged HEVC clips gave other results in each scan | Fixed: only H.264 and MPEG-4 use threads |
+| After an upgrade from format 3, a later member got a second copy of a mayday | Fixed. A [restored assertion](test-changes.md#assertions-that-the-earlier-redesigns-dropped) found it |
+| A mayday with a damaged record stays open after its cancellation | A [known issue](../docs/known-issues.md) |
+
+`test/independent/field` gained trials for relays and carriers among handhelds, and for local scans.
+
+| Run | Commit | Failed |
+|---|---|---|
+| `simulate --seed 730000 --seeds 300` | 457c137f | 0 |
+| `simulate --seed 750000 --seeds 400` | 69abd40a | 0 |
+| `simulate --wifi --seed 720000 --seeds 200` | 457c137f | 0 |
+| `simulate --wifi --seed 740000 --seeds 400` | 6920d9ce | 5, by delays on a saturated mesh: 740040, 740192, 740200, 740256 and 740288 |
+| `simulate --wifi --seed 760000 --seeds 300` | 69abd40a | 1, by a late third copy: 760072 |
+
+**Not tried:** real power cuts, the Wi-Fi driver on `mac80211_hwsim`, and the ARM kernels.
