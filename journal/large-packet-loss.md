@@ -26,4 +26,7 @@ The evidence is the loss of whole packets against that of split ones, so general
 
 ## What it does not fix
 
+A drone whose only neighbor has a slow disk refuses some jobs as `overloaded`, because admission weights that disk's 0.8 s. On real processes, ten drones of which one loses large packets and one has a slow disk had 99.1, 98.7 and 100% of their jobs on time
+(seeds 7411 to 7413), and the second run broke P5. In the simulator, the slow disk alone gives that seed 99.0%, and the radio alone 100%. I inferred the cause from that, and did not trace the refusals.
+
 A link that loses 70% of all its packets in one direction still falls to its minimum rate. Pieces do not help there, and the link stops splitting.
