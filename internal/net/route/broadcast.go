@@ -27,8 +27,13 @@ const (
 	strongMarginDB, minStrongDBm, halvingDB, minCoverage = 4, -82, 6, 1.5
 	// A node ignores a wave whose time differs from its wall clock by more than maxWaveClockError. The duplicate filter of
 	// maxSeenWaves outlasts that, so only a node that has just restarted accepts a replay.
-	maxWaveClockError, maxSeenWaves = 30 * time.Second, 1024
-	waveNonceBytes                  = 12
+	maxWaveClockError, maxSeenWaves = 30 * time.Second, 4096
+	// The waves of all origins together may have the rate at which a flood of waveCostBytes could, after a burst of maxWaveBurst.
+	waveCostBytes, maxWaveBurst = 800, 12
+	// After frugalWaveCount waves that come faster than one a second, a drone repeats a wave only below frugalCoverage, and twice to its cell.
+	// It also waits frugalWindowFactor times as long, because its radio is then slow to transmit.
+	frugalWaveCount, frugalCoverage, frugalWindowFactor = 4, 0.5, 4
+	waveNonceBytes                                      = 12
 	// waveDomain separates the signatures of waves from the others of a device.
 	waveDomain = "swarmnet wave 1\n"
 )
@@ -37,13 +42,16 @@ const (
 // the 250 ms in which a handheld changes its channel. All but the first have the full power, for weak and searching handhelds.
 var cellWindowEnds = [...]time.Duration{30 * time.Millisecond, 110 * time.Millisecond, 200 * time.Millisecond, 300 * time.Millisecond, 390 * time.Millisecond}
 
+var frugalWindowEnds = [...]time.Duration{100 * time.Millisecond, 400 * time.Millisecond}
+
 // waveNonce is the start of the signature, and names a wave.
 type waveNonce [waveNonceBytes]byte
 
 // wave is a datagram that this drone has yet to relay.
 type wave struct {
-	packet   []byte // the nonce, and the sealed origin, sequence number, time, protocol, payload and signature
+	packet   []byte // the nonce, and the sealed origin, sequence number, time, isLocal, protocol, payload and signature
 	coverage float64
+	isFrugal bool
 	// relayTime is when the drone decides on its broadcast on the mesh, and then mesh.Never. cellTimes holds those to its handhelds.
 	relayTime time.Duration
 	cellTimes []time.Duration
@@ -58,6 +66,8 @@ type broadcaster struct {
 	sequence  uint64
 	seen      ordered.Map[waveNonce, struct{}]
 	waiting   []*wave
+	// The waves that this drone has seen are paid for until these times, at the highest rate and at one a second.
+	paidTime, frugalTime time.Duration
 }
 
 func newBroadcaster(forwarder *forwarder, drone *droneRole, server *access.Server) *broadcaster {
@@ -75,24 +85,51 @@ func (b *broadcaster) getCipher() cipher.AEAD {
 }
 
 // Broadcast sends payload to nearly every other drone within about 100 ms, and to most handhelds, with or without a link. It returns
-// false unless this is a drone on a shared channel and payload fits into one packet. The caller must limit its rate, and repair losses.
+// false unless this is a drone on a shared channel, payload fits into one packet, and the swarm's waves are within their rate.
+// The caller must repair losses.
 func (b *broadcaster) Broadcast(protocol mesh.Protocol, payload []byte) bool {
-	if b.drone == nil || !b.forwarder.neighbors.isShared {
+	if b.drone == nil || b.paidTime-b.forwarder.environment.Clock.Now() > maxWaveBurst*b.getWaveInterval() {
 		return false
+	}
+	packet := b.sealPacket(protocol, payload, false)
+	if packet != nil {
+		b.addWave(packet, 0) // it is repeated if too few others relay it
+		b.transmitPacket(link.InterfaceMesh, packet)
+	}
+	return packet != nil
+}
+
+// BroadcastToCell is Broadcast for only the handhelds that have a link to this drone, most of which receive one of two transmissions.
+func (b *broadcaster) BroadcastToCell(protocol mesh.Protocol, payload []byte) bool {
+	packet := b.sealPacket(protocol, payload, true)
+	if packet != nil {
+		b.scheduleWave(&wave{packet: packet, isFrugal: true, relayTime: mesh.Never})
+	}
+	return packet != nil
+}
+
+// sealPacket returns nil unless this is a drone on a shared channel and payload fits into one packet.
+func (b *broadcaster) sealPacket(protocol mesh.Protocol, payload []byte, isLocal bool) []byte {
+	if b.drone == nil || !b.forwarder.neighbors.isShared {
+		return nil
 	}
 	b.sequence++
 	environment := b.forwarder.environment
-	signed := append(wire.Buffer(waveDomain).Peer(environment.Self).Uint(b.sequence).Int(environment.Clock.WallTime().Unix()).Byte(byte(protocol)), payload...)
+	header := wire.Buffer(waveDomain).Peer(environment.Self).Uint(b.sequence).Int(environment.Clock.WallTime().Unix()).Bool(isLocal).Byte(byte(protocol))
+	signed := append(header, payload...)
 	content := signed[len(waveDomain):]
 	if waveNonceBytes+len(content)+ed25519.SignatureSize+b.getCipher().Overhead() > link.MaxBroadcastBytes {
-		return false
+		return nil
 	}
 	signature := b.forwarder.sealer.keyring.Sign(signed)
 	nonce := signature[:waveNonceBytes]
-	packet := b.cipher.Seal(slices.Clone(nonce), nonce, append(content, signature...), nil)
-	b.addWave(packet, 0) // it is repeated if too few others relay it
-	b.transmitPacket(link.InterfaceMesh, packet)
-	return true
+	return b.cipher.Seal(slices.Clone(nonce), nonce, append(content, signature...), nil)
+}
+
+// drawTime returns a random time between start and end from now.
+func (b *broadcaster) drawTime(start, end time.Duration) time.Duration {
+	environment := b.forwarder.environment
+	return environment.Clock.Now() + start + time.Duration(environment.Random.Int64N(int64(end-start)))
 }
 
 func (b *broadcaster) addWave(packet []byte, coverage float64) {
@@ -101,17 +138,31 @@ func (b *broadcaster) addWave(packet []byte, coverage float64) {
 	if b.drone == nil {
 		return
 	}
-	environment := b.forwarder.environment
-	drawTime := func(start, end time.Duration) time.Duration {
-		return environment.Clock.Now() + start + time.Duration(environment.Random.Int64N(int64(end-start)))
+	now, window := b.forwarder.environment.Clock.Now(), max(minRelayWindow, relayDelayPerDrone*time.Duration(b.drone.topology.heardCount))
+	isFrugal := b.frugalTime-now >= frugalWaveCount*time.Second-time.Second/2
+	if isFrugal {
+		window *= frugalWindowFactor
 	}
-	window := max(minRelayWindow, relayDelayPerDrone*time.Duration(b.drone.topology.heardCount))
-	added, start := &wave{packet: slices.Clone(packet), coverage: coverage, relayTime: drawTime(0, window)}, time.Duration(0)
-	for _, end := range cellWindowEnds {
-		added.cellTimes, start = append(added.cellTimes, drawTime(start, end)), end
+	b.paidTime = max(b.paidTime, now) + b.getWaveInterval()
+	b.frugalTime = min(max(b.frugalTime, now)+time.Second, now+(frugalWaveCount+1)*time.Second)
+	b.scheduleWave(&wave{packet: slices.Clone(packet), coverage: coverage, isFrugal: isFrugal, relayTime: b.drawTime(0, window)})
+}
+
+func (b *broadcaster) getWaveInterval() time.Duration {
+	return time.Duration(waveCostBytes / max(b.forwarder.neighbors.getFloodBytesPerSecond(), waveCostBytes) * float64(time.Second))
+}
+
+// scheduleWave draws the times of w's broadcasts to the cell.
+func (b *broadcaster) scheduleWave(w *wave) {
+	ends, start := cellWindowEnds[:], time.Duration(0)
+	if w.isFrugal {
+		ends = frugalWindowEnds[:]
 	}
-	b.waiting = append(b.waiting, added)
-	environment.WakeBy(environment.Clock.Now())
+	for _, end := range ends {
+		w.cellTimes, start = append(w.cellTimes, b.drawTime(start, end)), end
+	}
+	b.waiting = append(b.waiting, w)
+	b.forwarder.environment.WakeBy(min(w.relayTime, w.cellTimes[0]))
 }
 
 func (b *broadcaster) transmitPacket(kind link.Interface, packet []byte) {
@@ -140,7 +191,10 @@ func (b *broadcaster) handleBroadcast(kind link.Interface, data []byte, signalDB
 	}
 	signed, signature := opened[:len(opened)-ed25519.SignatureSize], opened[len(opened)-ed25519.SignatureSize:]
 	reader, keyring := wire.NewReader(signed[len(waveDomain):]), b.forwarder.sealer.keyring
-	origin, _, sendTime, protocol, payload := reader.Peer(), reader.Uint(), time.Unix(reader.Int(), 0), mesh.Protocol(reader.Byte()), reader.Rest()
+	origin, _, sendTime, isLocal, protocol, payload := reader.Peer(), reader.Uint(), time.Unix(reader.Int(), 0), reader.Bool(), mesh.Protocol(reader.Byte()), reader.Rest()
+	if isLocal && (b.drone != nil || b.forwarder.neighbors.getNeighbor(origin.ID) == nil) {
+		return true
+	}
 	if b.forwarder.environment.Clock.WallTime().Sub(sendTime).Abs() > maxWaveClockError {
 		b.forwarder.countEvent("route_dropped_wave_time")
 		return true
@@ -159,12 +213,12 @@ func (b *broadcaster) relayWaves() {
 	now := b.forwarder.environment.Clock.Now()
 	b.waiting = slices.DeleteFunc(b.waiting, func(w *wave) bool {
 		if now >= w.relayTime {
-			if w.relayTime = mesh.Never; w.coverage < minCoverage {
+			if w.relayTime = mesh.Never; w.coverage < frugalCoverage || w.coverage < minCoverage && !w.isFrugal {
 				b.transmitPacket(link.InterfaceMesh, w.packet)
 			}
 		}
 		if len(w.cellTimes) > 0 && now >= w.cellTimes[0] {
-			if b.server != nil && len(w.cellTimes) < len(cellWindowEnds) {
+			if b.server != nil && !w.isFrugal && len(w.cellTimes) < len(cellWindowEnds) {
 				b.server.BoostPower()
 			}
 			b.transmitPacket(link.InterfaceAccess, w.packet)

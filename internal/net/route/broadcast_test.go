@@ -69,3 +69,32 @@ func TestBroadcastNeedsASharedChannelAndOnePacket(t *testing.T) {
 	r.isShared = true
 	require.False(t, r.Broadcast(mesh.ProtocolAllHands, make([]byte, link.MaxBroadcastBytes)))
 }
+
+func TestWavesOfAllOriginsShareOneRate(t *testing.T) {
+	origin, other := newOfflineRouter(t, mesh.DroneID(0)), newOfflineRouter(t, mesh.DroneID(1))
+	other.radio.peer, other.isShared = &pairedRadio{}, true
+	for range maxWaveBurst + 1 {
+		require.True(t, other.handleBroadcast(link.InterfaceMesh, captureWave(t, origin, "a mayday"), -60))
+	}
+	require.False(t, other.Broadcast(mesh.ProtocolAllHands, nil))
+	require.False(t, other.waiting[frugalWaveCount-1].isFrugal)
+	require.True(t, other.waiting[frugalWaveCount].isFrugal)
+	other.scheduler.Advance(other.getWaveInterval())
+	require.True(t, other.Broadcast(mesh.ProtocolAllHands, nil))
+}
+
+func TestOnlyTheHandheldsOfACellTakeItsBroadcast(t *testing.T) {
+	origin := newOfflineRouter(t, mesh.DroneID(0))
+	origin.isShared = true
+	require.True(t, origin.BroadcastToCell(mesh.ProtocolAllHands, []byte("a mayday")))
+	for _, test := range []struct {
+		receiver, linked mesh.NodeID
+		expectedCount    int
+	}{{mesh.HandheldID(0), mesh.DroneID(0), 1}, {mesh.HandheldID(0), mesh.DroneID(1), 0}, {mesh.DroneID(1), mesh.DroneID(0), 0}} {
+		receiver, received := newWaveReceiver(t, test.receiver)
+		receiver.addLink(t, test.linked)
+		receiver.handleBroadcast(link.InterfaceAccess, origin.waiting[0].packet, -60)
+		require.Len(t, *received, test.expectedCount, test)
+		require.Empty(t, receiver.waiting, test)
+	}
+}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/net/link"
 )
 
 // GetPathCost returns the cost of a drone's route to the drone id in perfect hops, or 0 if it has none.
@@ -22,6 +23,24 @@ func (r *Router) GetNextDrone(id mesh.NodeID) mesh.NodeID {
 		return 0
 	}
 	return r.drone.routes.routes[id].via.id
+}
+
+// IsFloodLink reports whether a drone's link to the drone id belongs to a sparse set that connects all drones.
+func (r *Router) IsFloodLink(id mesh.NodeID) bool {
+	n := r.getNeighbor(id)
+	return n != nil && (n.isFloodLink || !r.isShared)
+}
+
+// GetFloodBytesPerSecond returns the rate at which all drones may send on a shared mesh channel at once, beside its present load.
+// It returns 0 if the channel is not shared.
+func (r *Router) GetFloodBytesPerSecond() float64 { return r.getFloodBytesPerSecond() }
+
+func (t *neighborTable) getFloodBytesPerSecond() float64 {
+	if !t.isShared {
+		return 0
+	}
+	const floodLinkCount = 1.3 // that a datagram takes from each drone
+	return floodLinkCount * t.layer.GetControlBytesPerSecond(link.InterfaceMesh)
 }
 
 // GetListedPosition returns the position in the link list of drone. Only a shared channel has such lists.

@@ -7,7 +7,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/timer"
 )
 
-// On a shared channel the root broadcasts an expedited entry, which nearly all nodes receive. The flood still follows, so that none
+// On a shared channel the root broadcasts an urgent entry, which nearly all nodes receive. The flood still follows, so that none
 // depends on that, but it carries only offers. A drone that has missed the broadcast requests the entry, and expedites it.
 // A handheld that has missed it is offered it, like any entry without a receipt. The receipts go along the routes to the root.
 // See journal/mayday-broadcast.md.
@@ -16,10 +16,19 @@ import (
 // of its neighbors have offered it first.
 const minOfferDelay, maxOfferDelay = 60 * time.Millisecond, 160 * time.Millisecond
 
-// Broadcaster is the part of a drone's routing layer that broadcasts.
+// In a burst, the broadcasts take up to burstOfferFactor times as long.
+const burstOfferFactor = 8
+
+// Broadcaster is the part of a drone's routing layer that serves a shared channel.
 type Broadcaster interface {
 	// Broadcast sends payload to nearly all drones and handhelds. It returns false if the channel is not shared, or payload is too large.
 	Broadcast(protocol mesh.Protocol, payload []byte) bool
+	// BroadcastToCell is Broadcast for only this drone's handhelds, and less reliable.
+	BroadcastToCell(protocol mesh.Protocol, payload []byte) bool
+	// GetFloodBytesPerSecond returns the rate of the budget, or 0 if the channel is not shared.
+	GetFloodBytesPerSecond() float64
+	// IsFloodLink reports whether the link to the drone id belongs to a sparse set that connects all drones.
+	IsFloodLink(id mesh.NodeID) bool
 	// GetNextDrone returns the first hop of the route to the drone id, or 0.
 	GetNextDrone(id mesh.NodeID) mesh.NodeID
 }
@@ -29,9 +38,9 @@ func (l *Log) buildEntryRecord(e *entry, flags recordFlags) *record {
 	return &record{kind: kindEntry, flags: flags, Entry: e.Entry, age: l.getAge(e), pending: e.pending, root: e.broadcastRoot}
 }
 
-// broadcastEntry broadcasts the new entry e, whose root is this drone, if that is expedited and the channel allows it.
+// broadcastEntry broadcasts the new entry e, whose root is this drone, if that is urgent and the channel allows it.
 func (l *Log) broadcastEntry(e *entry) {
-	if l.broadcaster == nil || !l.isExpeditedEntry(e) {
+	if l.broadcaster == nil || !e.isUrgent() {
 		return
 	}
 	sent := l.buildEntryRecord(e, 0)
@@ -41,6 +50,23 @@ func (l *Log) broadcastEntry(e *entry) {
 	}
 }
 
+// broadcastToClients broadcasts the new entry e to this drone's clients, if it is urgent but not expedited and several lack it.
+func (l *Log) broadcastToClients(e *entry) bool {
+	const minClientCount = 5 // whose unicasts take the airtime of two broadcasts
+	clientCount := 0
+	for id := range l.clients.All() {
+		if e.pending.Has(id) {
+			clientCount++
+		}
+	}
+	if l.broadcaster == nil || !e.isUrgent() || l.isExpeditedEntry(e) || clientCount < minClientCount {
+		return false
+	}
+	sent := l.buildEntryRecord(e, 0)
+	sent.root = l.environment.Self.ID
+	return l.broadcaster.BroadcastToCell(mesh.ProtocolAllHands, appendRecord(nil, sent))
+}
+
 // forwardEntry floods the new entry e, or its offers if it was broadcast.
 func (l *Log) forwardEntry(e *entry, covered []mesh.NodeID) {
 	if e.broadcastRoot == 0 {
@@ -48,14 +74,20 @@ func (l *Log) forwardEntry(e *entry, covered []mesh.NodeID) {
 		return
 	}
 	e.addCovered(covered)
+	l.chargeWave(e)
 	delay := minOfferDelay + time.Duration(l.environment.Random.Int64N(int64(maxOfferDelay-minOfferDelay)))
+	if !l.isCalm() {
+		delay *= burstOfferFactor
+	}
 	l.timers.ScheduleAfter(&timer.Timer{Fire: func() { l.floodEntry(e, nil, 0) }}, delay)
 }
 
-// handleOffer takes a drone's offer of a broadcast entry. The offers of all neighbors are answered, in case one of them fails.
+// handleOffer takes a drone's offer of a broadcast entry. Except in a burst, the offers of all neighbors are answered, in case one fails.
 func (l *Log) handleOffer(drone mesh.NodeID, id ID) {
 	if e := l.entries.Get(id); e != nil {
 		e.addCovered([]mesh.NodeID{drone})
+	} else if !l.isCalm() {
+		l.requestIfMissing(drone, id, false)
 	} else if !l.tombstones.Has(id) && !l.evicted.Has(id) {
 		l.environment.Counters["all_hands_broadcast_requests"]++
 		l.sendRecord(drone, mesh.ClassUrgent, &record{kind: kindRequest, flags: flagUrgent, Entry: Entry{ID: id}})

@@ -12,14 +12,19 @@ import (
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
 )
 
+const testFloodBytesPerSecond = 20_000
+
 // lineBroadcaster passes a broadcast at once to the nodes of a line for which isReached holds.
 type lineBroadcaster struct {
 	swarm     *swarm
 	self      mesh.Peer
-	isReached func(mesh.NodeID) bool
+	isReached func(mesh.NodeID) bool // nil refuses every broadcast
 }
 
 func (b lineBroadcaster) Broadcast(_ mesh.Protocol, payload []byte) bool {
+	if b.isReached == nil {
+		return false
+	}
 	for index, drone := range b.swarm.drones {
 		if d(index) != b.self.ID && b.isReached(d(index)) {
 			drone.Process.After(0, func() { drone.handleDatagram(b.self, slices.Clone(payload)) })
@@ -32,6 +37,12 @@ func (b lineBroadcaster) Broadcast(_ mesh.Protocol, payload []byte) bool {
 	}
 	return true
 }
+
+func (lineBroadcaster) BroadcastToCell(mesh.Protocol, []byte) bool { return false }
+
+func (lineBroadcaster) GetFloodBytesPerSecond() float64 { return testFloodBytesPerSecond }
+
+func (lineBroadcaster) IsFloodLink(mesh.NodeID) bool { return true }
 
 func (b lineBroadcaster) GetNextDrone(id mesh.NodeID) mesh.NodeID {
 	if id > b.self.ID {
@@ -87,4 +98,33 @@ func TestHandheldWithoutThePredecessorRequestsABroadcastEntry(t *testing.T) {
 	second.Predecessor = first.ID
 	s.waitUntil(100*time.Millisecond, "the handheld has it", func() bool { return s.handhelds[5].hasReceived(second.ID) })
 	require.Equal(t, uint64(1), s.sumCounter("all_hands_deliveries"))
+}
+
+// In a mass mayday, each drone's traffic to other drones stays within its budget, and everything still arrives.
+func TestBurstOfEntriesStaysWithinTheBudget(t *testing.T) {
+	const entryCount, sizeBytes = 200, 700
+	for name, isReached := range map[string]func(mesh.NodeID) bool{"flooded": nil, "broadcast": func(id mesh.NodeID) bool { return id != d(4) }} {
+		s, sentBytes, urgentBytes := newBroadcastingLine(t, isReached), 0, 0
+		start := s.drones[3].environment.Clock.Now()
+		s.Filter = func(datagram harness.Datagram) bool {
+			if datagram.Origin.ID == d(3) && datagram.Destination.IsDrone() {
+				sentBytes += len(datagram.Payload)
+				if datagram.Class == mesh.ClassUrgent {
+					urgentBytes += len(datagram.Payload)
+				}
+				elapsed := s.drones[3].environment.Clock.Now() - start
+				require.LessOrEqual(t, float64(sentBytes), 2*maxBudgetBytes+testFloodBytesPerSecond*elapsed.Seconds(), name)
+			}
+			return true
+		}
+		var sent []*sentEntry
+		for index := range entryCount {
+			sent = append(sent, s.publishEntry(index%3*len(s.drones), PriorityMayday, sizeBytes, false)) // the clients of the first drone
+			s.Run(10 * time.Millisecond)
+		}
+		s.waitUntil(2*time.Minute, "the senders have every receipt", func() bool {
+			return !slices.ContainsFunc(sent, func(e *sentEntry) bool { return len(e.pending) > 0 })
+		})
+		require.Less(t, urgentBytes, maxBudgetBytes/4, name)
+	}
 }

@@ -36,7 +36,7 @@ type expediter struct {
 // expediteEntry expedites the new entry e, if it is urgent and the rate allows it.
 func (l *Log) expediteEntry(e *entry) {
 	paidUntil := max(l.paidUntil, e.arrivedAt) + expediteInterval
-	if selectClass(&e.Entry) == mesh.ClassUrgent && paidUntil-e.arrivedAt <= expediteBurst*expediteInterval {
+	if selectClass(&e.Entry) == mesh.ClassUrgent && paidUntil-e.arrivedAt <= expediteBurst*expediteInterval && l.isCalm() {
 		l.paidUntil, l.expedited = paidUntil, append(l.expedited, e)
 		l.timers.ScheduleWithin(&l.arrivalTimer, arrivalCheckInterval)
 	}
@@ -80,6 +80,9 @@ const (
 // selectFloodClass returns the class in which link carries the urgent entries that no confirmation depends on.
 func (l *Log) selectFloodClass(link *mesh.Link) mesh.Class {
 	peer := link.Peer.ID
+	if !l.isCalm() {
+		return mesh.ClassRepair
+	}
 	if link.Hold == 0 || link.QueueDelay > maxFloodHopDelay || l.network.GetBacklog(peer, mesh.ClassRepair) >= maxBacklogBytes ||
 		peer.IsDrone() && l.network.HasUnacknowledged(peer, mesh.ClassMessage, l.environment.Clock.Now()-batchTimeout) {
 		return mesh.ClassUrgent
@@ -91,7 +94,7 @@ func (l *Log) selectFloodClass(link *mesh.Link) mesh.Class {
 func (l *Log) escalateIfLate(drone mesh.NodeID, entries []*entry) {
 	sentAt := l.environment.Clock.Now()
 	l.timers.ScheduleAfter(&timer.Timer{Fire: func() {
-		if _, isLinked := l.network.GetLink(drone); !isLinked || !l.network.HasUnacknowledged(drone, mesh.ClassRepair, sentAt) {
+		if _, isLinked := l.network.GetLink(drone); !isLinked || !l.isCalm() || !l.network.HasUnacknowledged(drone, mesh.ClassRepair, sentAt) {
 			return
 		}
 		for _, e := range entries {

@@ -62,7 +62,7 @@ func (l *Log) listNeighbors() (drones []mesh.NodeID) {
 func (l *Log) sendCovered(neighbor mesh.NodeID, class mesh.Class) {
 	header, links := record{kind: kindCovered}, l.network.GetDroneLinks()
 	for index := range links {
-		if link := &links[index]; !link.IsSuspect && !link.IsBusy && link.Loss <= maxCoveredLoss {
+		if link := &links[index]; !link.IsSuspect && !link.IsBusy && link.Loss <= maxCoveredLoss && l.isCalm() {
 			header.covered = append(header.covered, link.Peer.ID)
 		}
 	}
@@ -109,6 +109,9 @@ func (l *Log) serveFeed(f *feed) {
 		return
 	}
 	classes := [queueCount]mesh.Class{queueUrgent: mesh.ClassUrgent, queueRequestedUrgent: mesh.ClassRepair, queueOrdinary: mesh.ClassMessage}
+	if f.isAwaited && !l.isCalm() {
+		l.serveAwaited(f)
+	}
 	if !f.isAwaited {
 		classes[queueUrgent] = l.selectFloodClass(&link)
 	}
@@ -124,6 +127,8 @@ func (l *Log) serveFeed(f *feed) {
 	f.hasRequests = f.hasRequests && f.countEntries() > 0
 	f.isAwaited = f.isAwaited && f.queues[queueUrgent].Len() > 0
 	switch {
+	case f.countEntries() > 0 && f.peer.IsDrone() && l.getBudgetBytes() <= 0: // the random delay lets the feeds take turns
+		l.timers.ScheduleAfter(&f.timer, budgetInterval+time.Duration(l.environment.Random.Int64N(int64(budgetInterval))))
 	case f.countEntries() > 0:
 		l.timers.ScheduleAfter(&f.timer, mesh.TickInterval)
 	case f.peer.IsDrone():
@@ -133,11 +138,28 @@ func (l *Log) serveFeed(f *feed) {
 	}
 }
 
+// serveAwaited sends only the entries of f that cannot wait, so that a backlog does not follow them in mesh.ClassUrgent.
+func (l *Log) serveAwaited(f *feed) {
+	var awaited ordered.Map[*entry, recordFlags]
+	for e, flags := range f.queues[queueUrgent].All() {
+		if flags.has(flagConfirmation) || l.isExpedited(e, f.peer) {
+			f.queues[queueUrgent].Delete(e)
+			awaited.Set(e, flags)
+		}
+	}
+	l.serveQueue(f.peer, &awaited, mesh.ClassUrgent)
+	for e, flags := range awaited.All() {
+		f.queues[queueUrgent].Set(e, flags)
+	}
+	l.batcher.flushBatches()
+	f.isAwaited = false
+}
+
 // serveQueue returns the entries that it has sent or offered to a drone.
 func (l *Log) serveQueue(peer mesh.NodeID, queue *ordered.Map[*entry, recordFlags], class mesh.Class) (forwarded []*entry) {
 	backlogBytes, hasHeader := l.network.GetBacklog(peer, class), false
 	for e, flags := range queue.All() {
-		if backlogBytes >= maxBacklogBytes {
+		if backlogBytes >= maxBacklogBytes || peer.IsDrone() && class != mesh.ClassUrgent && l.getBudgetBytes() <= 0 {
 			break
 		}
 		queue.Delete(e)
@@ -148,6 +170,7 @@ func (l *Log) serveQueue(peer mesh.NodeID, queue *ordered.Map[*entry, recordFlag
 			flags |= selectFlag(l.IsDelivered(e.Predecessor, peer), flagPredecessorDelivered) | selectFlag(e.isUrgent(), flagUrgent)
 			backlogBytes += l.sendRecord(peer, class, &record{kind: kindDelivery, flags: flags, Entry: e.Entry, age: l.getAge(e)})
 		case !peer.IsDrone() || flags == 0 && slices.Contains(e.covered, peer):
+		case flags == 0 && !l.isCalm() && !l.broadcaster.IsFloodLink(peer): // repair follows
 		case flags == 0 && e.broadcastRoot != 0:
 			forwarded = append(forwarded, e)
 			backlogBytes += l.sendRecord(peer, class, &record{kind: kindOffer, Entry: e.Entry})

@@ -55,6 +55,7 @@ type Log struct {
 	clients     ordered.Map[mesh.NodeID, *client]
 	collector
 	expediter
+	budget
 	repair
 	findDistantDrone func(partner mesh.NodeID) mesh.NodeID
 	thirdCopyQueries ordered.Map[ID, *thirdCopyQuery]
@@ -134,7 +135,9 @@ func (l *Log) Drain() {
 // sendRecord queues r for the end of this tick, or for the next one.
 func (l *Log) sendRecord(peer mesh.NodeID, class mesh.Class, r *record) (sizeBytes int) {
 	l.environment.WakeBy(l.environment.Clock.Now())
-	return l.batcher.addRecord(peer, class, r)
+	sizeBytes = l.batcher.addRecord(peer, class, r)
+	l.chargeBudget(peer, r.kind, sizeBytes)
+	return sizeBytes
 }
 
 func (l *Log) handleDatagram(peer mesh.Peer, payload []byte) {
@@ -194,7 +197,7 @@ func (l *Log) addEntry(origin mesh.NodeID, r *record, isDurable bool) *entry {
 	if origin.IsHandheld() {
 		l.broadcastEntry(e)
 	}
-	l.pushToClients(e, e.broadcastRoot != 0 && (origin == e.broadcastRoot || origin.IsHandheld()))
+	l.pushToClients(e, e.broadcastRoot != 0 && (origin == e.broadcastRoot && !r.flags.has(flagRequested) || origin.IsHandheld()) || l.broadcastToClients(e))
 	l.timers.ScheduleWithin(&l.maintenanceTimer, maintenanceInterval)
 	return e
 }
@@ -238,7 +241,9 @@ func (l *Log) handleQuery(r *record) {
 	}
 	e.partner = 0
 	l.awaitConfirmation(e, sender)
-	l.floodEntry(e, nil, flagConfirmation)
+	for _, neighbor := range l.selectPartners() {
+		l.queueEntry(neighbor, e, flagConfirmation)
+	}
 }
 
 func (l *Log) awaitConfirmation(e *entry, waiting mesh.NodeID) {
@@ -281,7 +286,7 @@ func (l *Log) handleEntry(origin mesh.NodeID, r *record, covered []mesh.NodeID) 
 	case isKnown || l.isComplete(r.pending):
 		l.mergePending(r.ID, r.pending)
 		l.sendState(origin, mesh.ClassMessage, r.ID, 0)
-	case r.flags.has(flagRequested):
+	case r.flags.has(flagRequested) && r.root == 0:
 		l.floodState(l.addEntry(origin, r, isDurable).ID, []mesh.NodeID{origin}, 0)
 	default:
 		l.forwardEntry(l.addEntry(origin, r, isDurable), covered)

@@ -200,30 +200,38 @@ func (l *Log) scheduleReports() {
 	}
 }
 
+// sendReports sends the reports and then the floods of states, as far as the budget allows.
 func (l *Log) sendReports() {
 	for id, destination := range l.reports.All() {
+		if !l.hasSpareBudget() {
+			break
+		}
 		l.reports.Delete(id)
 		if l.network.IsReachable(destination) {
 			l.sendState(destination, mesh.ClassMessage, id, flagCollecting)
 		}
 	}
-	if l.floods.Len() == 0 {
-		return
-	}
-	for _, neighbor := range l.listNeighbors() {
-		if l.network.GetBacklog(neighbor, mesh.ClassMessage) > maxFloodBacklogBytes {
-			continue
+	neighbors := slices.DeleteFunc(l.listNeighbors(), func(neighbor mesh.NodeID) bool {
+		return l.floods.Len() == 0 || l.network.GetBacklog(neighbor, mesh.ClassMessage) > maxFloodBacklogBytes
+	})
+	var withHeader []mesh.NodeID
+	for id, flood := range l.floods.All() {
+		if !l.hasSpareBudget() {
+			break
 		}
-		hasHeader := false
-		for id, flood := range l.floods.All() {
-			if !slices.Contains(flood.covered, neighbor) {
-				if !hasHeader {
-					l.sendCovered(neighbor, mesh.ClassMessage)
-				}
-				hasHeader = true
-				l.sendState(neighbor, mesh.ClassMessage, id, flood.flags)
+		l.floods.Delete(id)
+		for _, neighbor := range neighbors {
+			if slices.Contains(flood.covered, neighbor) {
+				continue
 			}
+			if !slices.Contains(withHeader, neighbor) {
+				l.sendCovered(neighbor, mesh.ClassMessage)
+				withHeader = append(withHeader, neighbor)
+			}
+			l.sendState(neighbor, mesh.ClassMessage, id, flood.flags)
 		}
 	}
-	l.floods = ordered.Map[ID, *stateFlood]{}
+	if l.reports.Len()+l.floods.Len() > 0 {
+		l.scheduleReports()
+	}
 }

@@ -64,7 +64,7 @@ func (l *Log) newSyncer() *setsync.Syncer {
 		},
 		GetPathDelay: func(mesh.NodeID) time.Duration { return 2 * l.getHopDelay() },
 		IsBusy: func(peer mesh.NodeID) bool {
-			return l.network.GetBacklog(peer, mesh.ClassRepair) >= maxBacklogBytes+maxBatchBytes
+			return !l.hasSpareBudget() || l.network.GetBacklog(peer, mesh.ClassRepair) >= maxBacklogBytes+maxBatchBytes
 		},
 		Send: func(peer mesh.NodeID, packet []byte) {
 			l.sendRecord(peer, mesh.ClassRepair, &record{kind: kindSync, flags: l.getSyncFlags(peer), Entry: Entry{Data: packet}})
@@ -99,7 +99,7 @@ func (l *Log) getSyncPeer(peer mesh.Peer) *syncPeer {
 // startDueSync starts a comparison with the neighbor that has had none for longest.
 func (l *Log) startDueSync() {
 	now := l.environment.Clock.Now()
-	if now-l.lastSyncAt < promptSyncInterval {
+	if now-l.lastSyncAt < promptSyncInterval || !l.hasSpareBudget() {
 		return
 	}
 	var selected *syncPeer
