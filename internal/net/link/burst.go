@@ -68,6 +68,7 @@ type burstTransport struct {
 	deferredTime            time.Duration // by which the datagrams leave that start no frame of their own
 	bulkHeldTime            time.Duration
 	bulkSegmentCount        int
+	promptCount             int // of the queued urgent datagrams, without those of DeferAcknowledgement
 
 	ackTime     time.Duration // when the latest acknowledgement arrived
 	delays      [laneCount]delayEstimator
@@ -86,6 +87,7 @@ func (b *burstTransport) recordDatagram(class mesh.Class) {
 	now := b.local.now
 	switch {
 	case class == mesh.ClassUrgent:
+		b.promptCount++
 	case class == mesh.ClassBulk || class == mesh.ClassBackground && b.queues[class].head != nil:
 		if !b.hasBulk() {
 			b.bulkHeldTime = now
@@ -105,6 +107,14 @@ func (n *Neighbor) ShortenHold(share float64) {
 	if b, isShared := n.transport.(*burstTransport); isShared && b.heldCount > 0 {
 		b.holdEndTime = min(b.holdEndTime, b.local.now+time.Duration(share*float64(b.radio.contention.getWait(b.policy.hold))))
 		b.serveBy(b.holdEndTime)
+	}
+}
+
+// DeferAcknowledgement lets the neighbor acknowledge the urgent datagram that Send has just queued later, so that on a full channel
+// the acknowledgement more often shares a frame. The link then detects a blockage that much later.
+func (n *Neighbor) DeferAcknowledgement() {
+	if b, isShared := n.transport.(*burstTransport); isShared {
+		b.promptCount--
 	}
 }
 
@@ -172,13 +182,18 @@ func (b *burstTransport) sendUrgent() {
 	if byteCount <= maxVoiceBytes && s.lanes[laneVoice].segmentCount+s.lanes[laneThirdVoice].segmentCount < maxVoiceCount {
 		selected = b.selectRadio() + laneVoice
 	}
+	ackDelay := b.getUrgentAckDelay(selected)
+	if b.promptCount == 0 {
+		ackDelay += b.getContention(selected).getWait(b.policy.signalAckDelay)
+	}
 	for q.head != nil && s.canAddSegment(mesh.ClassUrgent) && b.getBytesInFlight(laneFast) < urgentWindowBytes {
 		content := s.addSegment(mesh.ClassUrgent, b.local.now)
 		s.fillSegment(content, q)
 		if q.head == nil {
 			b.fillBatchSegment(content)
+			b.promptCount = 0
 		}
-		b.sendOnLane(content, selected, b.getUrgentAckDelay(selected))
+		b.sendOnLane(content, selected, ackDelay)
 	}
 	if selected%laneThird == laneFast && b.canSendBatch() {
 		b.flushBatch(selected)

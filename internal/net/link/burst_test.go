@@ -153,3 +153,24 @@ func TestLostEndOfAnUploadIsRepeatedSoonAlthoughEarlierBurstsWereSlow(t *testing
 	f.runUntil(250*millisecond, func() bool { return len(receiver.received) == datagramCount })
 	assert.Greater(t, chunkCount, datagramCount+lostCount)
 }
+
+func TestAcknowledgementIsDeferredOnlyIfAllUrgentDatagramsOfAFullChannelAllowIt(t *testing.T) {
+	for _, c := range []struct {
+		busyShare   float64
+		promptCount int
+		delay       time.Duration
+	}{{0.9, 0, 250 * millisecond}, {0.9, 1, 80 * millisecond}, {0, 0, minUrgentAckDelay}} {
+		f, _ := newContendedFixture(t, c.busyShare)
+		sender := f.getNode(d(1))
+		sender.hasInput = true
+		f.runTick()
+		neighbor := sender.GetNeighbor(d(0))
+		for range c.promptCount {
+			require.True(t, sender.sendTo(d(0), mesh.ClassUrgent, []byte("message")))
+		}
+		require.True(t, sender.sendTo(d(0), mesh.ClassUrgent, []byte("signal")))
+		neighbor.DeferAcknowledgement()
+		delay := f.runUntil(time.Second, func() bool { return !neighbor.HasUnacknowledged(mesh.ClassUrgent, f.now) })
+		assert.InDelta(t, c.delay+5*millisecond, delay, float64(15*millisecond), "%+v", c)
+	}
+}

@@ -28,6 +28,8 @@ type wait struct {
 // holdPolicy says how long the links of one interface wait so that datagrams and acknowledgements share frames.
 type holdPolicy struct {
 	hold, bulkHold, deferral, ackDelay, urgentAckDelay, bulkAckDelay wait
+	// signalAckDelay is added to urgentAckDelay; see Neighbor.DeferAcknowledgement.
+	signalAckDelay wait
 	// A batch leaves before its hold has passed once its datagrams have together waited for holdsPerFrame holds, or
 	// once it has fullBatchBytes. On an access link that one also takes a faster lane. On the mesh, the narrower window
 	// would add collisions just when the channel is full.
@@ -42,13 +44,13 @@ var holdPolicies = [interfaceCount]holdPolicy{
 		hold: wait{0.1, 0.4, 400 * time.Millisecond}, bulkHold: wait{0.15, 0.65, 20 * time.Millisecond},
 		deferral: wait{0.05, 0.35, time.Second}, ackDelay: wait{0.05, 0.4, 700 * time.Millisecond},
 		urgentAckDelay: wait{0.1, 0.4, 80 * time.Millisecond}, bulkAckDelay: wait{0.15, 0.4, 100 * time.Millisecond},
-		holdsPerFrame: 10, fullBatchBytes: 24 << 10,
+		signalAckDelay: wait{0.3, 0.45, 170 * time.Millisecond}, holdsPerFrame: 10, fullBatchBytes: 24 << 10,
 	},
 	InterfaceAccess: {
 		hold: wait{0.15, 0.6, 300 * time.Millisecond}, bulkHold: wait{0.05, 0.35, 20 * time.Millisecond},
 		deferral: wait{0.002, 0.02, 500 * time.Millisecond}, ackDelay: wait{0.002, 0.02, time.Second},
 		urgentAckDelay: wait{0.05, 0.35, 100 * time.Millisecond}, bulkAckDelay: wait{0.05, 0.35, 100 * time.Millisecond},
-		holdsPerFrame: 4, fullBatchBytes: 12 << 10,
+		signalAckDelay: wait{0, 1, 0}, holdsPerFrame: 4, fullBatchBytes: 12 << 10,
 	},
 }
 
@@ -61,14 +63,8 @@ func (r *radioInterface) getHoldPolicy() *holdPolicy {
 	return &policy
 }
 
-// GetContentionWindows returns the value of radio.Settings.Windows that suits the link layer's use of the access categories.
-func GetContentionWindows(role radio.Role) [radio.CategoryCount]radio.ContentionWindow {
-	if role != radio.RoleAccess {
-		return [...]radio.ContentionWindow{
-			radio.CategoryVoice: {Min: 15, Max: 63}, radio.CategoryVideo: {Min: 31, Max: 255},
-			radio.CategoryBestEffort: {Min: 127, Max: 1023}, radio.CategoryBackground: {Min: 127, Max: 511},
-		}
-	}
+// GetAccessWindows returns the value of radio.Settings.Windows that suits the link layer's use of an access radio's categories.
+func GetAccessWindows() [radio.CategoryCount]radio.ContentionWindow {
 	return [...]radio.ContentionWindow{
 		radio.CategoryVoice: {Min: 7, Max: 63}, radio.CategoryVideo: {Min: 15, Max: 255},
 		radio.CategoryBestEffort: {Min: 15, Max: 1023}, radio.CategoryBackground: {Min: 15, Max: 1023},

@@ -180,7 +180,11 @@ func (f *forwarder) originateDatagram(destination mesh.NodeID, protocol mesh.Pro
 			payload = f.sealer.body
 			raisePathLoad(payload, selected.next, now)
 		}
-		return f.enqueueDatagram(selected.next, class, f.header, payload, isRedundant(selected.next, protocol, class, payload, 0, now))
+		isQueued := f.enqueueDatagram(selected.next, class, f.header, payload, isRedundant(selected.next, protocol, class, payload, 0, now))
+		if isQueued && class == mesh.ClassUrgent && (protocol == mesh.ProtocolJob || protocol == mesh.ProtocolCustody || protocol == mesh.ProtocolTransfer) {
+			selected.next.link.DeferAcknowledgement() // each job has several of these signals
+		}
+		return isQueued
 	}
 	e, err := f.sealer.sealEnvelope(destination, protocol, payload)
 	if err != nil {

@@ -74,6 +74,8 @@ type MeshSurroundings struct {
 	HeardCount int
 	// The longest distance and the weakest signal of the drones that the radio may have to address.
 	MaxRangeMetres, MinSignalDBm float64
+	// MaxSignalDBm is the signal of the nearest drone, which gets most second copies.
+	MaxSignalDBm float64
 }
 
 // heardDrone is what the mesh beacons of one drone show.
@@ -274,7 +276,7 @@ func (t *topology) reviewLinks(now time.Duration, hasAllRoutes bool) {
 }
 
 func (t *topology) adaptRadio(now time.Duration) {
-	var surroundings MeshSurroundings
+	surroundings := MeshSurroundings{MaxSignalDBm: t.ranking[0].signalDBm}
 	for _, h := range t.ranking {
 		if now-h.heardTime < rangeLifetime {
 			surroundings.HeardCount++

@@ -52,7 +52,7 @@ func (t DeviceTuning) getAccessSettings(channel radio.ChannelInfo) radio.Setting
 		Channel: channel.Number, WidthMHz: cmp.Or(t.WidthMHz, 20), PowerDBm: cmp.Or(t.PowerDBm, channel.MaxPowerDBm), MinSignalDBm: t.MinSignalDBm,
 		CoverageClass: cmp.Or(t.CoverageClass, accessCoverageClass), RTSThresholdBytes: t.RTSThresholdBytes, RateMask: t.RateMask,
 	}
-	settings.Windows = link.GetContentionWindows(radio.RoleAccess)
+	settings.Windows = link.GetAccessWindows()
 	if t.MinWindowSlots != 0 {
 		settings.Windows[radio.CategoryBestEffort] = radio.ContentionWindow{Min: t.MinWindowSlots, Max: max(t.MinWindowSlots, maxWindowSlots)}
 	}

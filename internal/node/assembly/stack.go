@@ -63,10 +63,6 @@ func NewStack(config Config) (*Stack, error) {
 	if err != nil {
 		return nil, err
 	}
-	meshRadio, err := newMeshRadio(config.Devices, config.Tuning.WiFi)
-	if err != nil {
-		return nil, err
-	}
 	third, err := newThirdRadio(config.Devices, config.Tuning.WiFi.Third)
 	if err != nil {
 		return nil, err
@@ -74,6 +70,10 @@ func NewStack(config Config) (*Stack, error) {
 	linkConfig := link.Config{
 		Environment: config.Environment, Keyring: config.Keyring, Radio: config.Radio, Devices: config.Devices, Limits: config.Limits,
 		Tuning: config.Tuning.Link,
+	}
+	meshRadio, err := newMeshRadio(config.Devices, config.Tuning.WiFi, third)
+	if err != nil {
+		return nil, err
 	}
 	links, err := link.New(linkConfig)
 	if err != nil {

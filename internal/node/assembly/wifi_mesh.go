@@ -24,7 +24,13 @@ const (
 	// From crowdedCount drones, the radio uses only the rates in crowdedRateMask. Rate control would otherwise choose
 	// rates at which a third of the frames are lost to other senders, and a retry costs more than a short frame's bytes.
 	crowdedCount, crowdedRateMask = 48, 0b1111
+	// weakLinksRateMask applies instead beside a third radio, which takes the strong links.
+	weakLinksRateMask = 0b111
 )
+
+// From crowdedCount drones with a third radio, batches take weakLinksWindow on the mesh radio. Its bulk and all but the urgent frames of the
+// third radio take crowdedWindow. See journal/two-channels.md.
+var crowdedWindow, weakLinksWindow = radio.ContentionWindow{Min: 255, Max: 1023}, radio.ContentionWindow{Min: 511, Max: 1023}
 
 // meshRadio implements route.MeshRadio.
 type meshRadio struct {
@@ -32,14 +38,15 @@ type meshRadio struct {
 	channel  radio.ChannelInfo
 	tuning   DeviceTuning
 	settings radio.Settings
+	third    *thirdRadio // nil if there is none
 }
 
 // newMeshRadio puts the mesh radios of all drones on one channel, so that channels never split the swarm. It returns nil
 // if devices has no mesh radio.
-func newMeshRadio(devices []radio.Device, tuning WiFiTuning) (route.MeshRadio, error) {
+func newMeshRadio(devices []radio.Device, tuning WiFiTuning, third *thirdRadio) (route.MeshRadio, error) {
 	for _, device := range devices {
 		if device.GetRole() == radio.RoleMesh {
-			r := &meshRadio{device: device, channel: device.ListChannels()[0], tuning: tuning.Mesh}
+			r := &meshRadio{device: device, channel: device.ListChannels()[0], tuning: tuning.Mesh, third: third}
 			r.settings = r.getSettings(route.MeshSurroundings{MinSignalDBm: math.Inf(-1)})
 			if err := device.Configure(r.settings); err != nil {
 				return nil, fmt.Errorf("tuning.wifi.mesh: %w", err)
@@ -55,6 +62,7 @@ func (r *meshRadio) GetPowerDBm() float64 { return r.settings.PowerDBm }
 
 // Adapt implements route.MeshRadio. It never changes the channel or its width, so the radio keeps its queue and its peers.
 func (r *meshRadio) Adapt(surroundings route.MeshSurroundings) {
+	r.third.adapt(surroundings)
 	if settings := r.getSettings(surroundings); settings != r.settings && r.device.Configure(settings) == nil {
 		r.settings = settings
 	}
@@ -81,6 +89,9 @@ func (r *meshRadio) getSettings(surroundings route.MeshSurroundings) radio.Setti
 	}
 	if surroundings.HeardCount >= crowdedCount {
 		mask &= crowdedRateMask
+		if r.third.isOn() {
+			mask, settings.Windows[radio.CategoryBestEffort], settings.Windows[radio.CategoryBackground] = weakLinksRateMask, weakLinksWindow, crowdedWindow
+		}
 	}
 	settings.RateMask = cmp.Or(t.RateMask, mask)
 	if t.MinWindowSlots != 0 {
