@@ -87,7 +87,7 @@ type Link struct {
 	// Hold is the part of QueueDelay in which the datagram waits to share a frame. It is 0 unless the channel is contended.
 	Hold time.Duration
 	// BusyShare is the part of the recent time in which this node has sensed a carrier on the channel of ClassMessage.
-	// It is 0 without a survey, and on a radio that bulk data may fill.
+	// It is 0 without a survey, and on a radio that bulk data may fill. On an access link it leaves out a share for uploads.
 	BusyShare float64
 	// Timeout bounds the time from sending a ClassUrgent datagram to the neighbor's immediate answer,
 	// with retransmissions and either end's usual processor delay. Add QueueDelay for other classes.

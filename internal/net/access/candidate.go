@@ -82,6 +82,13 @@ type candidate struct {
 	wasSilent    bool // at its latest failure, so that its next beacon ends the delay
 }
 
+// getSlowdown returns the factor on the timeouts toward c. A drone on a saturated channel sends late, and the probes and
+// solicitations of all its handhelds would keep that channel saturated.
+func (c *candidate) getSlowdown() float64 {
+	const minBusyPercent, maxBusyPercent, maxSlowdown = 60, 90, 4
+	return 1 + (maxSlowdown-1)*float64(min(max(c.BusyPercent, minBusyPercent), maxBusyPercent)-minBusyPercent)/(maxBusyPercent-minBusyPercent)
+}
+
 func (c *candidate) isAdvertised() bool { return c.Channel != 0 }
 
 // candidateTable ranks the drones that a handheld has heard, or that its drones have advertised.

@@ -23,7 +23,7 @@ const (
 	hysteresisDB = 2.5
 	// A review hands over with a probability that reaches 1 at this further gain. All handhelds of a crowd see the same
 	// outdated loads, so a gain in load must move only a few of them at a time.
-	certainSignalGainDB, certainLoadGainDB = 3, 15
+	certainSignalGainDB, certainLoadGainDB = 3, 45
 	// guessInterval is the least time between two handovers to drones whose SNR is guessed, or two scans away from a drone that reaches no other.
 	guessInterval = 8 * time.Second
 	// maxPostponement bounds how long a due handover waits for the link to become idle.
@@ -43,7 +43,7 @@ func (r *Roamer) superviseLink(now time.Duration) {
 		r.fallbackEndTime = now + fallbackTime
 		r.setReach(reach{coverageClass: r.reach.coverageClass})
 	}
-	switch silence := now - r.heardTime; {
+	switch silence := time.Duration(float64(now-r.heardTime) / r.selected.getSlowdown()); {
 	case (silence >= maxSilence || silence >= probeSilence && !isUp) && (silence >= maxLoneSilence || r.hasAlternative(now)):
 		r.environment.Counters["access_drones_lost"]++
 		r.selected.recordFailure(now)

@@ -72,14 +72,15 @@ func (r *Roamer) startJoin(c *candidate, now time.Duration) {
 	r.selectDrone(c)
 	r.changeChannel(c.channel, now)
 	r.solicitationTime = max(now, r.listenTime)
-	r.deadline = r.solicitationTime + joinTimeout
+	r.joinTime, r.joinSlowdown = r.solicitationTime, c.getSlowdown()
+	r.deadline = r.joinTime + time.Duration(r.joinSlowdown*float64(joinTimeout))
 	r.advanceJoin(now)
 }
 
 func (r *Roamer) advanceJoin(now time.Duration) {
 	heardTime, isUp := r.links.GetHeardTime(r.selected.Drone)
 	switch {
-	case isUp && heardTime >= r.deadline-joinTimeout:
+	case isUp && heardTime >= r.joinTime:
 		r.state, r.latest, r.heardTime = stateLinked, r.selected, heardTime
 		r.failureCount, r.selected.failureCount = 0, 0
 		r.meeting = meeting{companions: r.companions, stayTime: now, relayedSolicitationTime: now}
@@ -90,9 +91,9 @@ func (r *Roamer) advanceJoin(now time.Duration) {
 		r.failureCount++
 		r.findDrone(now)
 	case now >= r.solicitationTime:
-		r.solicitationTime = now + solicitationInterval
+		r.solicitationTime = now + time.Duration(r.joinSlowdown*r.joinSlowdown*float64(solicitationInterval))
 		address := r.selected.address
-		if now >= r.deadline-joinTimeout+solicitationInterval || r.channel.HasRadarDetection { // the drone may be too quiet to be heard
+		if now >= r.joinTime+solicitationInterval || r.channel.HasRadarDetection { // the drone may be too quiet to be heard
 			address = 0
 		}
 		r.links.SolicitLink(r.selected.Drone, address)

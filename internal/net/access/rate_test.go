@@ -27,3 +27,9 @@ func TestDroneThatSendsMuchReducesItsPowerLess(t *testing.T) {
 	assert.Zero(t, getBackoffDB(targetSNRDB-1, 0))
 	assert.EqualValues(t, maxBackoffDB, getBackoffDB(60, 0))
 }
+
+func TestTimeoutsGrowOnlyTowardASaturatedDrone(t *testing.T) {
+	for busyPercent, expected := range map[uint8]float64{0: 1, 60: 1, 75: 2.5, 90: 4, 100: 4} {
+		assert.Equal(t, expected, (&candidate{Cell: Cell{Status: Status{BusyPercent: busyPercent}}}).getSlowdown(), busyPercent)
+	}
+}

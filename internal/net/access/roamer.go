@@ -69,6 +69,8 @@ type Roamer struct {
 	scanCount        int           // of channels since the start
 	failureCount     int           // of joins since the latest link or scan
 	solicitationTime time.Duration // of the next one
+	joinTime         time.Duration // of the first solicitation of the present join
+	joinSlowdown     float64       // of the selected drone at that time
 	heardTime        time.Duration // of the latest packet on a working link
 	switchTime       time.Duration // when the selected drone changes its channel, or mesh.Never
 	guessTime        time.Duration // from when a handover may go to a drone whose SNR is guessed

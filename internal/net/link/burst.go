@@ -105,7 +105,7 @@ func (b *burstTransport) recordDatagram(class mesh.Class) {
 // ShortenHold makes the datagrams that wait for a batch on a shared channel leave within share of the usual hold from now.
 func (n *Neighbor) ShortenHold(share float64) {
 	if b, isShared := n.transport.(*burstTransport); isShared && b.heldCount > 0 {
-		b.holdEndTime = min(b.holdEndTime, b.local.now+time.Duration(share*float64(b.radio.contention.getWait(b.policy.hold))))
+		b.holdEndTime = min(b.holdEndTime, b.local.now+time.Duration(share*float64(b.getHold())))
 		b.serveBy(b.holdEndTime)
 	}
 }
@@ -218,7 +218,7 @@ func (b *burstTransport) resetHolds() {
 
 // getBatchTime returns when the held datagrams leave.
 func (b *burstTransport) getBatchTime() time.Duration {
-	hold, dueTime := b.radio.contention.getWait(b.policy.hold), b.deferredTime
+	hold, dueTime := b.getHold(), b.deferredTime
 	switch {
 	case b.getMessageBacklog() >= b.policy.fullBatchBytes:
 		return b.local.now

@@ -120,12 +120,12 @@ func (b *burstTransport) getMeanDelay(selected lane) time.Duration {
 }
 
 func (b *burstTransport) describeLink(_ time.Duration, description *mesh.Link) {
-	rate, hold := b.getBytesPerSecond(), b.radio.contention.getWait(b.policy.hold)
+	rate, hold := b.getBytesPerSecond(), b.getHold()
 	freeRate := rate * b.getContention(b.selectBulkLane()).getFreeShare()
 	wait := b.getMeanDelay(b.selectRadio()+laneBatch)/2 + getAirtime(float64(b.GetBacklog(mesh.ClassUrgent)+b.getMessageBacklog()), freeRate)
 	description.Loss, description.BytesPerSecond, description.GrantedBytesPerSecond = b.segmentLoss, rate, freeRate
 	if !b.selectRadio().isThird() { // bulk, which yields to messages, can fill the third channel
-		description.BusyShare = b.radio.contention.busyShare
+		description.BusyShare = b.getMessageBusyShare()
 	}
 	description.HasBulkRadio = b.selectBulkLane().isThird()
 	description.RadioBytesPerSecond = rate // a channel carries one link at a time

@@ -145,7 +145,7 @@ func (b *burstTransport) getLaneTimeout(selected lane) time.Duration {
 	if timeout == 0 {
 		timeout = initialLaneTimeout
 	}
-	return max(timeout, b.radio.delays[selected].getTimeout(), minLaneTimeout) + 2*b.lag + b.radio.accessDelay.value
+	return max(timeout, b.radio.delays[selected].getTimeout(), minLaneTimeout) + 2*b.lag + max(b.radio.accessDelay.value, b.getSaturationWait(saturationTimeout))
 }
 
 // runTimers acts on overdue acknowledgements, and returns when it must run again.
@@ -190,7 +190,7 @@ func (b *burstTransport) repeatUploadTail(l *laneState) time.Duration {
 		return dueTime
 	}
 	b.local.countEvent("link_tail_retransmissions")
-	l.tailTime, l.last.ackDelay = now+uploadTailInterval, 0
+	l.tailTime, l.last.ackDelay = now+uploadTailInterval+b.getSaturationWait(saturationTimeout), 0
 	b.sendContent(l.last)
 	return l.tailTime
 }

@@ -54,7 +54,8 @@ func TestHoldFollowsTheContention(t *testing.T) {
 		{0.9, d(1), mesh.ClassMessage, 400 * millisecond},
 		{0.9, d(1), mesh.ClassDeferred, 400 * millisecond},
 		{0.9, d(1), mesh.ClassBackground, time.Second},
-		{0.9, h(0), mesh.ClassMessage, 300 * millisecond},
+		{0.65, h(0), mesh.ClassMessage, 300 * millisecond},
+		{0.95, h(0), mesh.ClassMessage, 1800 * millisecond},
 		{0.9, h(0), mesh.ClassDeferred, 500 * millisecond},
 	} {
 		f, _ := newContendedFixture(t, c.busyShare)
@@ -66,9 +67,31 @@ func TestHoldFollowsTheContention(t *testing.T) {
 
 func TestHandheldHoldsByTheBusyShareOfItsDrone(t *testing.T) {
 	f, _ := newContendedFixture(t, 0)
-	f.getNode(h(0)).SetCellBusyShare(0.9)
+	f.getNode(h(0)).SetCellBusyShare(0.65)
 	assert.InDelta(t, 310*millisecond, f.measureDatagram(h(0), d(0), mesh.ClassMessage), float64(10*millisecond))
 	assert.Less(t, f.measureDatagram(h(0), d(0), mesh.ClassUrgent), 20*millisecond)
+}
+
+func TestSaturatedAccessLinkProbesLessOften(t *testing.T) {
+	countPackets := func(cellShare float64) int {
+		f, frames := newContendedFixture(t, 0)
+		f.getNode(h(0)).SetCellBusyShare(cellShare)
+		f.measureDatagram(h(0), d(0), mesh.ClassUrgent)
+		f.run(time.Second)
+		clear(frames)
+		f.dropAllPackets()
+		f.getNode(h(0)).sendTo(d(0), mesh.ClassUrgent, []byte("datagram"))
+		f.run(500 * millisecond)
+		count := 0
+		for key, packetCount := range frames {
+			if key.source == h(0) {
+				count += packetCount
+			}
+		}
+		return count
+	}
+	assert.GreaterOrEqual(t, countPackets(0), 5)
+	assert.Equal(t, 1, countPackets(0.9))
 }
 
 func TestMessagesAndAcknowledgementsShareFramesOnAContendedChannel(t *testing.T) {

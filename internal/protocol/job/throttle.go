@@ -20,7 +20,10 @@ const (
 	// A copy is late once lateCopyTime and lateAirtimeFactor times its airtime have passed since the end of the upload. It
 	// is late again after each further lateCopyTime, up to maxLateCount times.
 	lateCopyTime, lateAirtimeFactor, maxLateCount = 400 * time.Millisecond, 3, 3
-	// A late copy raises the level by lateStep, and one that is stored before that lowers it by promptStep.
+	// An upload is late after lateUploadTime plus its transfer at lateUploadRate, in bytes per second. It counts once, because
+	// its own link may be the cause.
+	lateUploadTime, lateUploadRate = 500 * time.Millisecond, 400e3
+	// A late copy or upload raises the level by lateStep, and one that is stored before that lowers it by promptStep.
 	lateStep, promptStep, maxThrottle = 1.0, 0.2, 5.0
 	// The level falls by busyRecovery a second, or by idleRecovery while both radios are used less than maxIdleUtilization.
 	// It also does so once no job has come for maxStartGap, or a past fault would refuse jobs for a minute on a busy channel.
@@ -74,10 +77,11 @@ func (t *throttle) getInterval(link *mesh.Link) time.Duration {
 
 // storageWatch is the throttle's state of an input that this drone has granted.
 type storageWatch struct {
-	isWatched   bool
-	copyAirtime time.Duration
-	lateAt      time.Duration // zero until the upload is complete
-	lateCount   int
+	isWatched    bool
+	copyAirtime  time.Duration
+	uploadLateAt time.Duration
+	lateAt       time.Duration // zero until the upload is complete
+	lateCount    int
 }
 
 // recordGrant takes a job whose upload begins, and whose partner is expected to overhear overheardShare of it.
@@ -87,7 +91,7 @@ func (t *throttle) recordGrant(granted *task, network mesh.Network, overheardSha
 	if !isLinked {
 		return
 	}
-	granted.storageWatch = storageWatch{isWatched: true, copyAirtime: link.GetAirtime(granted.sizeBytes)}
+	granted.storageWatch = storageWatch{isWatched: true, copyAirtime: link.GetAirtime(granted.sizeBytes), uploadLateAt: now + lateUploadTime + getTransferTime(granted.sizeBytes, lateUploadRate)}
 	// The copy of a larger input flows while its upload takes further turns.
 	airtime := scaleDuration(link.GetAirtime(min(granted.sizeBytes, standardInputBytes)), max(1-overheardShare, minCopiedShare))
 	t.grantedAt, t.partner, t.copyAirtime = now, link.Peer.ID, airtime
@@ -102,6 +106,10 @@ func (t *throttle) judgeStorage(watched *task, now time.Duration) {
 			t.addStep(-promptStep)
 		}
 	case !watched.copy.IsComplete():
+		if now >= w.uploadLateAt {
+			t.addStep(lateStep)
+			w.uploadLateAt, w.lateCount = mesh.Never, 1
+		}
 	case w.lateAt == 0:
 		w.lateAt = now + lateCopyTime + lateAirtimeFactor*w.copyAirtime
 	case now >= w.lateAt && w.lateCount < maxLateCount:

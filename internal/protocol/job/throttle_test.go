@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
 )
 
 func TestGrantIntervalGrowsWithAirtimeBusyShareAndLevelUpToItsLimit(t *testing.T) {
@@ -36,4 +37,16 @@ func TestSlowUploadYieldsOnlyToStartsThatFollowSoon(t *testing.T) {
 	}
 	require.Less(t, getDueTime(100*time.Millisecond, 15*time.Millisecond), getDueTime(0, 40*time.Millisecond))
 	require.Less(t, getDueTime(0, time.Minute), getDueTime(RefusalTimeout/3, 0))
+}
+
+func TestLateUploadRaisesTheThrottleOnce(t *testing.T) {
+	s := newSharedSwarm(t, 2)
+	s.Filter = func(d harness.Datagram) bool { return d.Class != mesh.ClassBulk }
+	s.submitJob(newRequest())
+	maxLevel := 0.0
+	for range 150 {
+		s.Run(10 * time.Millisecond)
+		maxLevel = max(maxLevel, s.drones[anchor].worker.bidder.throttle.level)
+	}
+	require.InDelta(t, lateStep, maxLevel, 0.1)
 }
