@@ -62,16 +62,28 @@ func (s *Server) getDownlinkSNR(signalDBm float64) float64 {
 	return signalDBm - s.uplinkGainDB - getNoiseDBm(s.channel)
 }
 
+// getAddedLossDB returns the path loss that a drone with motion has added since it measured the signal of client. An idle
+// handheld sends only every few seconds, and its mean is then older than its latest packet by about as much.
+func getAddedLossDB(motion *predict.Motion, client *Client, now time.Duration) float64 {
+	if !motion.Valid || !client.Motion.Valid {
+		return 0
+	}
+	position := client.Motion.GetPosition(now)
+	offset := motion.GetPosition(now).Sub(position)
+	earlierOffset := offset.Sub(motion.Velocity.Scale(2 * (now - client.HeardTime).Seconds()))
+	return 10 * pathLossExponent * math.Log10(max(1, math.Hypot(offset.Length(), flightHeightM)/math.Hypot(earlierOffset.Length(), flightHeightM)))
+}
+
 func (s *Server) measureClients(now time.Duration) {
 	s.clientSNRDB, s.clientDistanceM = math.Inf(1), 0
 	s.measurePaths(now)
-	s.neighborhood.ListClients(func(signalDBm float64, powerDBm uint8, motion *predict.Motion) {
-		if powerDBm != 0 { // a limit of the radiated power allows more to the smaller antenna
-			s.uplinkGainDB = float64(powerDBm) - s.radio.getPowerDBm(s.channel, reach{})
+	s.neighborhood.ListClients(func(client Client) {
+		if client.PowerDBm != 0 { // a limit of the radiated power allows more to the smaller antenna
+			s.uplinkGainDB = float64(client.PowerDBm) - s.radio.getPowerDBm(s.channel, reach{})
 		}
-		snrDB := s.getDownlinkSNR(signalDBm)
+		snrDB := s.getDownlinkSNR(client.SignalDBm) - getAddedLossDB(s.neighborhood.GetMotion(), &client, now)
 		s.clientSNRDB = min(s.clientSNRDB, snrDB)
-		s.clientDistanceM = max(s.clientDistanceM, getCoveredDistance(s.neighborhood.GetMotion(), motion, s.channel, snrDB, now))
+		s.clientDistanceM = max(s.clientDistanceM, getCoveredDistance(s.neighborhood.GetMotion(), client.Motion, s.channel, snrDB, now))
 	})
 }
 

@@ -3,9 +3,12 @@ package access
 import (
 	"math/bits"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/internal/base/geo"
 )
 
 func TestRateMaskHasOnlyRatesThatTheSignalBearsAndFallsBackToTheSlowest(t *testing.T) {
@@ -32,4 +35,15 @@ func TestTimeoutsGrowOnlyTowardASaturatedDrone(t *testing.T) {
 	for busyPercent, expected := range map[uint8]float64{0: 1, 60: 1, 75: 2.5, 90: 4, 100: 4} {
 		assert.Equal(t, expected, (&candidate{Cell: Cell{Status: Status{BusyPercent: busyPercent}}}).getSlowdown(), busyPercent)
 	}
+}
+
+func TestDroneThatFliesAwayFromASilentClientAddsTheLoss(t *testing.T) {
+	handheld := newMotion(0, geo.Point{}, geo.Point{})
+	getLossDB := func(speed float64, silence time.Duration) float64 {
+		drone := newMotion(0, geo.Point{X: 1000}, geo.Point{X: speed})
+		return getAddedLossDB(&drone, &Client{HeardTime: -silence, Motion: &handheld}, 0)
+	}
+	assert.InDelta(t, 2.1, getLossDB(20, 5*time.Second), 0.1)
+	assert.Zero(t, getLossDB(20, 0))
+	assert.Zero(t, getLossDB(-20, 5*time.Second))
 }

@@ -26,13 +26,21 @@ const (
 	startDuration, changeGossipTime, cellLifetime = 10 * time.Second, 2500 * time.Millisecond, 12 * time.Second
 )
 
+// Client is a handheld that has a link to the drone.
+type Client struct {
+	SignalDBm float64       // the mean up to HeardTime
+	HeardTime time.Duration // of its latest packet
+	PowerDBm  uint8         // 0 if unknown
+	Motion    *predict.Motion
+}
+
 // Neighborhood is what a Server knows of the swarm.
 type Neighborhood interface {
 	GetMotion() *predict.Motion
 	// CountClients returns the number of handhelds that have a link to this drone.
 	CountClients() int
-	// ListClients calls visit with the mean signal level, the power or else 0, and the motion of each of those handhelds.
-	ListClients(visit func(signalDBm float64, powerDBm uint8, motion *predict.Motion))
+	// ListClients calls visit with each of those handhelds.
+	ListClients(visit func(Client))
 	// GetMeshBusyShare returns the part of the time in which the busiest channel between drones is in use.
 	GetMeshBusyShare() float64
 	// IsReachable reports whether this drone has a route to drone.

@@ -153,10 +153,10 @@ func (a *accessControl) GetMotion() *predict.Motion {
 func (a *accessControl) CountClients() int { return len(a.neighbors.getHandhelds()) }
 
 // ListClients implements access.Neighborhood.
-func (a *accessControl) ListClients(visit func(signalDBm float64, powerDBm uint8, motion *predict.Motion)) {
+func (a *accessControl) ListClients(visit func(access.Client)) {
 	for _, up := range a.neighbors.getHandhelds() {
 		client := up.Context.(*neighbor)
-		visit(up.GetMeanSignal(), client.powerDBm, &client.motion)
+		visit(access.Client{SignalDBm: up.GetMeanSignal(), HeardTime: up.GetHeardTime(), PowerDBm: client.powerDBm, Motion: &client.motion})
 	}
 }
 
