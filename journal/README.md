@@ -166,6 +166,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Grants by the drone, and admission on a shared channel](upload-grants.md)
 - [Few frames for each job](few-frames-per-job.md)
 - [Second copies on a crowded channel](copy-slots.md)
+- [The standby that overhears](overhearing.md)
 - [A second transport for shared channels](burst-transport.md)
 - [Maydays, urgent retries and pictures on a shared channel](maydays-on-a-shared-channel.md)
 - [Maydays by broadcast](mayday-broadcast.md)
