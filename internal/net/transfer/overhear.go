@@ -124,10 +124,8 @@ func (m *Manager) advanceComplement(o *Outgoing, now time.Duration) {
 	case now >= c.requestAt:
 		link, _ := m.network.GetLink(o.destination)
 		c.requestAt, o.sentAt = now+max(link.Timeout, defaultRepairDelay), now
-		if !m.network.HasUnacknowledged(o.destination, mesh.ClassUrgent, now-defaultRepairDelay) {
-			m.environment.Counters["transfer_report_requests"]++
-			m.sendMessage(o.destination, mesh.ClassUrgent, m.beginMessage(typeProbe, o.ID).Size(reportRound))
-		}
+		m.environment.Counters["transfer_report_requests"]++
+		m.sendMessage(o.destination, mesh.ClassUrgent, m.beginMessage(typeProbe, o.ID).Size(reportRound))
 	}
 	m.environment.WakeBy(o.complement.requestAt)
 }

@@ -24,6 +24,11 @@ func newAccessRadio(self mesh.NodeID, devices []radio.Device, tuning WiFiTuning)
 		return nil, nil
 	}
 	key, overrides := "access", tuning.Access
+	hasDronePaths := self.IsDrone() && !tuning.DisableOverhearing &&
+		!slices.ContainsFunc(devices, func(device radio.Device) bool { return device.GetRole() == radio.RoleThird })
+	if hasDronePaths { // the other drone answers no RTS while it hears an upload that this one does not
+		overrides.RTSThresholdBytes = cmp.Or(overrides.RTSThresholdBytes, thirdRTSThresholdBytes)
+	}
 	if self.IsHandheld() {
 		key, overrides = "handheld", tuning.Handheld
 		overrides.Channel = cmp.Or(overrides.Channel, tuning.Access.Channel)
@@ -33,7 +38,7 @@ func newAccessRadio(self mesh.NodeID, devices []radio.Device, tuning WiFiTuning)
 	accessRadio := &access.Radio{
 		Device: devices[index], Channels: devices[index].ListChannels(), GetSettings: overrides.getAccessSettings,
 		IsMonitoring:  self.IsDrone() && !tuning.DisableOverhearing,
-		HasDronePaths: !slices.ContainsFunc(devices, func(device radio.Device) bool { return device.GetRole() == radio.RoleThird }),
+		HasDronePaths: hasDronePaths,
 	}
 	if overrides.Channel != 0 {
 		accessRadio.Channels = slices.DeleteFunc(accessRadio.Channels, func(channel radio.ChannelInfo) bool { return channel.Number != overrides.Channel })
