@@ -109,11 +109,31 @@ func TestJobOutlivesTheCrashOfEitherDroneDuringAnOverheardUpload(t *testing.T) {
 func TestHandheldsFollowTheirDronesAcrossTheChannelMap(t *testing.T) {
 	t.Parallel()
 	f := newOverhearingFixture(t, 2500, movingDrones, "{name: team, count: 20}", "")
-	before := f.GetCounters()
+	const interval = 50 * time.Millisecond
+	channels, followerCount := map[mesh.NodeID]uint16{}, 0
+	var checkDrones func()
+	checkDrones = func() {
+		for _, drone := range f.drones {
+			previous, present := channels[drone.id], f.getAccessChannel(drone.id)
+			if channels[drone.id] = present; previous == 0 || previous == present {
+				continue
+			}
+			for _, handheld := range f.handhelds {
+				if f.findDroneOf(handheld.id) != drone.id {
+					continue
+				}
+				followerCount++
+				f.After(interval, func() { // long before it would give the drone up
+					assert.True(t, f.getAccessChannel(handheld.id) == present || f.findDroneOf(handheld.id) != drone.id, "%s has stayed behind %s", handheld.id, drone.id)
+				})
+			}
+		}
+		f.After(interval, checkDrones)
+	}
+	checkDrones()
 	f.requireSuccesses(f.submitStandardJobs(40, time.Second, standardDeadline))
-	after := f.GetCounters()
-	assert.GreaterOrEqual(t, after["access_channel_changes"]-before["access_channel_changes"], uint64(5))
-	assert.Equal(t, before["access_drones_lost"], after["access_drones_lost"])
+	assert.GreaterOrEqual(t, f.GetCounters()["access_channel_changes"], uint64(5))
+	assert.GreaterOrEqual(t, followerCount, 5)
 }
 
 func TestCopiesTakeTheAccessChannelAndFallBackToTheMesh(t *testing.T) {
