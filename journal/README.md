@@ -163,6 +163,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Access channels](access-channels.md)
 - [One drone for each handheld, and handover](access-handover.md)
 - [Power and other settings of the access radios](access-power.md)
+- [Where the access channels' airtime goes](access-airtime.md)
 - [Grants by the drone, and admission on a shared channel](upload-grants.md)
 - [Few frames for each job](few-frames-per-job.md)
 - [Second copies on a crowded channel](copy-slots.md)

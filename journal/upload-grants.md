@@ -44,3 +44,23 @@ The first throttle fell quickly only on idle radios. After a fault on a busy cha
 - That averaging the throttle symmetrically is harmless. The neighbors' values are seconds old, and held a common rise to a third of its speed.
 
 Removed: `carrier.go` (140 lines), the pacing of streams, the channel codes in the drones' status, and direct second copies on a shared channel. No packet type was added; a status carries the grant.
+
+## An interval instead of a backoff
+
+The backoff above also followed the copies' channel. At 81 to 94% busy it [almost stopped](failed-wifi-trials.md#the-upload-backoff-almost-stops), even on an idle drone and for 1 KB. At ordinary loads it delayed every job, and
+one slow upload throttled all neighbors. [Most late jobs](access-airtime.md#why-jobs-were-late) had waited for a grant.
+
+A drone now leaves an interval after each grant, in proportion to the airtime of that job's copy. The first job after a pause does not wait, a small input costs little, and a drone with a near partner admits more.
+The backoff follows only the access channel.
+
+| `wifi.yaml`, seed 9402, 20 s | Jobs on time | Messages delivered |
+|---|---|---|
+| The whole load, without the interval | 79.3% | 31% |
+| With it | 91.0% | 52% |
+| 250 jobs and 4,167 messages a second, with 0.3 of the interval and half the step | 97.2% | 82% |
+| With the whole interval and step | 98.5% | 92% |
+
+So braking later gains nothing: the copies that it admits lower the rates of the whole channel.
+
+At first only late copies raised the level. In a surge as in `wifi-overload.yaml`, a third of the granted uploads then never ended. Counting a late upload once gave 37 jobs a second on time instead of 43, and 45% more messages.
+In the 15 s after that surge, only 57% of the jobs were on time. The mesh stays collapsed under the backlog of messages, which it also does without the surge of jobs.
