@@ -98,7 +98,13 @@ Neither was a smaller upload, since [its floor](quantized-upload.md#the-coder) i
 
 ## What stands in the way
 
-RESULTS
+| Limit | Measurement |
+|---|---|
+| The second copies | At 240 jobs and 4,000 messages a second (771f1c54, seed 9403, 30 s), 80 of 7,014 jobs were refused. Only 4 had a slow upload; the others waited for a copy, or for the throttle |
+| The access channels, just above 300 jobs/s | With the free mesh and the whole load, 99.4% were on time with seed 9401, and 99.5% with seed 9402. The benchmark finishes about 560 of 900 jobs a second within 700 ms |
+| Their roofline | `go run ./tools/capacity-bound -upload-kb 95 scenarios/wifi.yaml` gives 2,158 jobs/s on access without overhearing. It sets each frame's power and needs no acknowledgement, backoff or retry |
+
+The p99 is set by the few cells whose handhelds are all a kilometer from their drone. Those upload at 3 to 7 Mbit/s, so 600 jobs a second are out of reach with this design.
 
 **The second copy could mostly be avoided, but not under P1.** The scan ends about 170 ms after the upload, when the copy does. If a result could reach the handheld without an earlier acknowledgement,
 only the jobs that are unfinished after some 400 ms would need a copy. In the free mesh, over 90% of the jobs ended within 400 ms of their upload. That is an estimate, and nothing was built.
