@@ -51,11 +51,19 @@ func TestGrayFaultsShowInTheReport(t *testing.T) {
 	wrong := runSmallScenario(t, load+uncheckedFleet+"events: [{at_s: 0, kind: gray, drone: {group: fleet, fraction: 1}, for_s: 20, fault: flipped_activations}]")
 	assert.Equal(t, map[string]int{checker.P2: healthy.Jobs.Offered}, wrong.ViolationsByPromise)
 	assert.Equal(t, []int{healthy.Jobs.Offered, healthy.Findings.Offered, 0}, []int{wrong.Jobs.WrongResults, wrong.Findings.Offered, wrong.Findings.Delivered})
-	for fault, minLatencyMS := range map[string]report.Figure{"slow_scan": 500, "slow_disk": 800, "large_packet_loss": 2 * healthy.Jobs.P50MS} {
+	for fault, minLatencyMS := range map[string]report.Figure{"slow_scan": 500, "slow_disk": 800} {
 		result := run(fault)
 		assert.Empty(t, result.Violations, fault)
 		assert.GreaterOrEqual(t, result.Jobs.P50MS, minLatencyMS, fault)
 	}
+
+	// A link splits its large packets once it has lost some, so the fault delays the first jobs on each link most.
+	lossy := run("large_packet_loss")
+	assert.Empty(t, lossy.Violations)
+	assert.Greater(t, lossy.Jobs.P50MS, healthy.Jobs.P99MS)
+	assert.GreaterOrEqual(t, lossy.Jobs.P99MS, 2*healthy.Jobs.P99MS)
+	assert.Positive(t, lossy.Counters["link_split_packets"])
+	assert.Zero(t, healthy.Counters["link_split_packets"])
 }
 
 func TestMaydaysReachTheCommandPost(t *testing.T) {
