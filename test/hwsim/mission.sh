@@ -115,6 +115,9 @@ exchange_text h1 h2 "the first text"
 has_output 'Limitation: wlan0: no channel survey' run_on h1 swarmnet status
 
 print_step "Scan an image, and raise a mayday"
+monitor_name=swarmmon${phys[d1/wlan0]#phy}
+ip -n d1 link set "$monitor_name" down
+wait_until has_output '[<,]UP' ip -n d1 link show "$monitor_name"
 wait_until has_output '"verdict":"people_found"' run_on h1 swarmnet submit --json --allow-late --idempotency-key scan person-60px.jpg
 wait_until has_overheard_scan
 wait_until run_on h0 swarmnet send --idempotency-key mayday --mayday "trapped"

@@ -136,6 +136,7 @@ test("warns of a gap, and shows later messages, if the entry after its saved cur
 
 test("sounds a finding, and counts a message as unread, when the disk is replaced under an open console", async () => {
   await sendFinding("command-post", "before-restore");
+  await swarm.deliverMessage("h1", { to: ["command-post"], text: "After the finding" }); // so that the finding is not the latest delivery
   await swarm.deliverMessage("h17", { to: ["command-post"], text: "Before the restore" });
   const [latest] = (await swarm.request("/v1/handhelds/command-post/inbox?tail=1")).deliveries;
   const lostCursor = latest.cursor + LOST_CURSOR_OFFSET;

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync/atomic"
 
 	"github.com/mdlayher/socket"
 	rtnetlink "github.com/vishvananda/netlink"
@@ -18,12 +19,18 @@ const maxFrameBytes = 4096
 type monitor struct {
 	name       string
 	connection *socket.Conn // nil unless it has started
+	hasEnded   atomic.Bool  // its interface went down
 }
 
 // updateMonitor starts or stops the monitor. A radio that has refused one is tried again only after a reset.
 func (c *controller) updateMonitor(link *rtnetlink.LinkAttrs, isMonitoring bool) error {
 	if !isMonitoring {
 		return c.stopMonitor()
+	}
+	if c.monitor != nil && c.monitor.hasEnded.Load() {
+		if err := c.stopMonitor(); err != nil {
+			return err
+		}
 	}
 	if c.monitor == nil {
 		c.monitor = &monitor{name: fmt.Sprint("swarmmon", c.wiphyIndex.Load())}
@@ -57,14 +64,15 @@ func (c *controller) startMonitor(link *rtnetlink.LinkAttrs) error {
 	if err != nil {
 		return fmt.Errorf("open %s: %w", c.monitor.name, err)
 	}
-	go readFrames(c.monitor.connection, link.HardwareAddr, c.overhear)
+	go c.monitor.readFrames(link.HardwareAddr, c.overhear)
 	return nil
 }
 
-// readFrames runs until connection is closed or its interface goes down.
-func readFrames(connection *socket.Conn, self net.HardwareAddr, overhear func(*Datagram)) {
+// readFrames runs until m.connection is closed or its interface goes down.
+func (m *monitor) readFrames(self net.HardwareAddr, overhear func(*Datagram)) {
+	defer m.hasEnded.Store(true)
 	for buffer := make([]byte, maxFrameBytes); ; {
-		length, err := connection.Read(buffer)
+		length, err := m.connection.Read(buffer)
 		if err != nil {
 			return
 		}
