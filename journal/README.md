@@ -44,6 +44,8 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Sensor counts, and where a person is](ground-position.md)
 - [External job kinds: limits without a sandbox](external-commands.md)
 - [A drone's camera is a handheld inside the drone](drone-camera.md)
+- [A drone scans on every spare core](every-core.md)
+- [Scans on the handheld, and a batch that finds its own parallelism](local-scans.md)
 - [Videos become jobs frame by frame](video.md)
 - [A scan searches only ground at which it could see a person](ground-resolution.md)
 - [An uncertainty that covers unverified inputs](unverified-positions.md)
@@ -117,6 +119,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Host CPU: a flat profile, and what one machine can carry](host-cpu.md)
 - [Processor time: the roofline, and why the swarm is far above it](cpu-roofline.md)
 - [Processor time on one host](processor-time.md)
+- [Small computers: the cipher, idle wake-ups, one message at a time and exports](small-computers.md)
 - [Archive: records that last for the mission](archive.md)
 - [Tombstones: the data files alone determine the archive](archive-tombstones.md)
 - [Disk reads of requests, and what counts as read](disk-reads.md)

@@ -1,0 +1,35 @@
+# Scans on the handheld, and a batch that finds its own parallelism
+
+**Problem.** A laptop with idle cores uploaded a whole card through one radio, and a rescuer without a drone got only a refusal.
+
+**Decision.** A [local scan](../docs/local-scans.md) is a job in the same ledger, so reports, pictures, the searched ground and the `inconclusive` rules have one code path. It uses a drone's sandbox.
+
+| Question | Choice | Reason |
+|---|---|---|
+| When is the job recorded? | With its outcome | It has no second copy, so it must never read `accepted` |
+| Does a local scan replace a refusal? | No, it is a second job with `retry_of` | A job has one outcome, and no benchmark may count the handheld as the swarm |
+| Who verifies it? | The known image after every scan, and a second scan of "nobody found" while no other scan waits | No other computer has the input |
+| Who divides a batch? | The handheld: `any` takes a free core or room in the swarm | The client knows neither |
+
+1,453 HIT-UAV files in field mode, with five drones, 100 Mbit/s links and 31 scan cores. These are single runs on a host with a load of 30 to 85, where the drones share the handheld's cores.
+
+| `--scan-on` | Images per second |
+|---|---|
+| The previous code, on 600 files | 56, and 66 with `--parallel 16` |
+| `swarm` | 59 |
+| `auto` | 124 |
+| `handheld` | 198 |
+
+`auto` was slower than `handheld` there. The likely cause is the shared host, on which the drones add no core; it was not measured on separate computers.
+
+## Decoding once
+
+The handheld decoded an image separately for its upload, its preview and its report. With one decoding, its processor time fell from 39–43 to 33 ms per image, on the same loaded host. The target of 12 ms was missed.
+The profile then had classification at 5.3 ms, decoding at 4.0, the preview at 3.8, the frame's preparation at 3.7, the event loop at 2.4, and quantization at 1.8. The crops took 5.4 ms, and have since become 2.7 times as fast in their benchmark.
+
+An intact clip is decoded on up to four threads: one minute of H.264 took 6.6 to 7.6 s instead of 9.6 to 10.1 s, at a load of 85. The first version included HEVC, which [was wrong](bugs/bug-new-damaged-video-repeats-reports.md).
+
+## Parallelism
+
+`submit` estimates the number of jobs that fills the path from their latencies (`batch/limiter.go`). Adding or removing one for each finished job oscillated, and used 77% of a modelled link with 30 ms of service
+and 500 ms of delay. Going half of the way to the estimate uses over 95%. A real 20 Mbit/s link was 95% busy with 200 KB jobs.
