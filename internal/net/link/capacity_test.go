@@ -3,6 +3,7 @@ package link
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -106,6 +107,36 @@ func TestUnknownRadioCapacityIsMeasuredAndShared(t *testing.T) {
 		assert.InEpsilon(t, expectedRate, estimate, 0.3)
 		assert.Less(t, getPercentile(latencies, 0.5), time.Duration(60/mbit+25)*millisecond)
 		assert.Equal(t, breakCount, f.counters["link_breaks"])
+	}
+}
+
+// A batch uploads to several drones at once, so no link is ever measured alone.
+func TestUnknownRadioCapacityIsMeasuredByOverlappingUploads(t *testing.T) {
+	const droneCount, observation = 4, 4 * time.Second
+	for _, mbit := range []float64{6, 20, 40, 100} {
+		radioKeys := fmt.Sprintf("rate_mbit: %v", mbit)
+		f := newConnectedFixture(t, fixtureOptions{droneCount: droneCount, handheldCount: 1, radioKeys: radioKeys, deviceMbit: mbit, hasNoHints: true})
+		handheld := f.getNode(h(0))
+		measureRate := func(duration time.Duration) (rate float64) {
+			for index := range droneCount {
+				clear(f.getNode(d(index)).bulkBytes)
+			}
+			for end := f.now + duration; f.now < end; f.runTick() {
+				for index := range droneCount {
+					if !slices.ContainsFunc(handheld.uploads, func(u *upload) bool { return u.destination == d(index) }) {
+						handheld.startUpload(d(index), 200_000)
+					}
+				}
+			}
+			for index := range droneCount {
+				rate += float64(f.getNode(d(index)).bulkBytes[h(0)]) / duration.Seconds()
+			}
+			return rate
+		}
+		measureRate(4 * time.Second)
+		share := measureRate(observation) / getPayloadRate(mbit, 0)
+		t.Logf("%v Mbit/s: goodput %.2f, %v", mbit, share, f.counters)
+		assert.Greater(t, share, 0.95, "%v Mbit/s", mbit)
 	}
 }
 

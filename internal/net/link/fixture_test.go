@@ -33,7 +33,8 @@ type fixtureOptions struct {
 	limits                    radio.Limits // the scenario's if zero, unless hasNoHints
 	isContended               bool         // all nodes share one 802.11 channel instead
 	hasNoHints                bool
-	hasSurvey                 bool // the radios report a shared channel
+	deviceMbit                float64 // the rate of a handheld's radio; the scenario's default if zero
+	hasSurvey                 bool    // the radios report a shared channel
 	tuning                    Tuning
 	seed                      uint64 // replaces -seed unless it is 0
 }
@@ -64,6 +65,10 @@ func newFixture(t testing.TB, options fixtureOptions) *fixture {
 	options.seed = cmp.Or(options.seed, *seed)
 	f := &fixture{TB: t, options: options, random: rand.New(rand.NewPCG(options.seed, 2)), counters: mesh.Counters{}}
 	keys := fmt.Sprintf("{loss: %v, shadowing_sigma_db: 0, correlation_time_s: 1, %s}", options.loss, options.radioKeys)
+	handheldKeys := keys
+	if options.deviceMbit > 0 {
+		handheldKeys = fmt.Sprintf("{device_mbit: %v, %s", options.deviceMbit, keys[1:])
+	}
 	var err error
 	f.medium, err = channel.NewMediumFromText(fmt.Sprintf(`
 seed: %d
@@ -71,7 +76,7 @@ duration_s: 10
 area: {width_m: 300, height_m: 300}
 drones: [{name: fleet, count: %d, speed_mps: [0, 0]}]
 handhelds: [{name: team, count: %d}]
-radio: {drone: %s, handheld: %s}`, options.seed, options.droneCount, options.handheldCount+1, keys, keys), f.Now)
+radio: {drone: %s, handheld: %s}`, options.seed, options.droneCount, options.handheldCount+1, keys, handheldKeys), f.Now)
 	require.NoError(t, err)
 	if options.limits == (radio.Limits{}) && !options.hasNoHints {
 		f.options.limits = f.medium.Model.Scenario.GetLimits()

@@ -39,6 +39,8 @@ type radioInterface struct {
 	unqueuedCapacity float64       // before it formed
 	rebaseTime       time.Duration // before which the neighbors' baselines are void
 	linkHint         float64       // the first estimate of a link's capacity
+	isRateUnknown    bool          // no limit of the radio is configured
+	queueTime        time.Duration // of the latest sample that found a queue
 	// typicalLinkRate averages the links' measured capacities. Unlike them it is not forgotten while idle.
 	typicalLinkRate float64
 	// queuedLinkRate is the rate of the flow that last built a queue, at queuedLinkTime.
@@ -65,6 +67,7 @@ func newInterfaces(l *localNode, limits radio.Limits) (interfaces [interfaceCoun
 		const bytesPerMbit, trialMbit = 1e6 / 8, 3
 		r := &radioInterface{local: l, kind: kind, rebaseTime: l.now, linkHint: min(linkMbit, totalMbit) * bytesPerMbit}
 		r.estimator, r.typicalLinkRate = newRateEstimator(l.now, totalMbit*bytesPerMbit), r.linkHint
+		r.isRateUnknown = limits == radio.Limits{}
 		idle := newShaper(l.now)
 		r.airtime, r.control, r.redundancy, r.probes = idle, idle, idle, idle
 		r.allocationTime, r.trialRate = mesh.Never, trialMbit*bytesPerMbit

@@ -11,6 +11,10 @@ import (
 // links. After maxRadioSpan two suffice.
 const radioWitnessCount, maxWitnessCount, maxRadioSpan = 3, 16, 80 * time.Millisecond
 
+// searchProbeShare is the least probe of an unconfigured radio that has had no queue for capacityLifetime. Competing
+// flows use up to a tenth less than the estimate, so a smaller probe never proves a higher rate.
+const searchProbeShare = 0.25
+
 // radioSampler derives a radio's capacity from the packets of all its links, while bulk flows share it.
 type radioSampler struct {
 	startTime time.Duration // of the current span
@@ -124,6 +128,11 @@ func (r *radioInterface) sampleCapacity(isContended bool) {
 			sample.servedRate, sample.isLimited = min(servedRate, rate*(1+r.estimator.probeShare)), isContended && isNearLimit && excess < mesh.TickInterval/2
 		}
 		r.estimator.addSample(now, sample)
+		if sample.isQueued && isSteady {
+			r.queueTime = now
+		} else if r.isRateUnknown && sample.isLimited && !sample.isQueued && now-r.queueTime > capacityLifetime {
+			r.estimator.probeShare = max(r.estimator.probeShare, searchProbeShare)
+		}
 		if s.hadDrops && s.hasDrops() { // a longer propagation delay drops nothing, so no rebase may undo this measurement
 			r.unqueuedCapacity = min(r.unqueuedCapacity, r.getCapacity())
 		}
