@@ -22,6 +22,9 @@
 
 `auto` was slower than `handheld` there. The likely cause is the shared host, on which the drones add no core; it was not measured on separate computers.
 
+35,000 files on a handheld with four cores, 20 Mbit/s links and reports took 776 s at a load of 60 to 190. All succeeded, 20,361 of them locally, and 30,439 had detections.
+The handheld's own process took 17 ms per image, and 512 MB at its peak. That run did not check the delivery of the reports' pictures.
+
 ## Decoding once
 
 The handheld decoded an image separately for its upload, its preview and its report. With one decoding, its processor time fell from 39–43 to 33 ms per image, on the same loaded host. The target of 12 ms was missed.
