@@ -19,6 +19,8 @@ used, so the result cannot depend on the division, and tests compare it for seve
 | 4701 | Every spare core | 250 | 540 | 100% |
 | 4702 | Every spare core | | 556 | 99.96% |
 
+Four unused seeds on later code, 4711 to 4714, gave a p99 of 748, 510, 537 and 665 ms, so two missed the target. The upload was the longest step of most of their slowest jobs.
+
 `executor.BenchmarkRunner` with a validation image, in milliseconds per scan. These are the ranges of three runs on a loaded host.
 
 | Kernel | One core | Three jobs on three cores | One job on three cores |

@@ -36,3 +36,7 @@ An intact clip is decoded on up to four threads: one minute of H.264 took 6.6 to
 
 `submit` estimates the number of jobs that fills the path from their latencies (`batch/limiter.go`). Adding or removing one for each finished job oscillated, and used 77% of a modelled link with 30 ms of service
 and 500 ms of delay. Going half of the way to the estimate uses over 95%. A real 20 Mbit/s link was 95% busy with 200 KB jobs.
+
+On a 100 Mbit/s link without configured rates, the batch often stayed at the default of 20 Mbit/s. With uploads to several drones no link is measured alone, and the competing flows used 93% of the radio's estimate,
+so its least probe of 0.4% never proved a higher rate. An unconfigured radio without a recent queue now probes by 25%. In alternating runs at a load of about 75, the goodput rose from 25 and 64% of the link to 82 to 85%.
+At a load of 180 it was still only 29%.
