@@ -26,6 +26,32 @@ With a hash as their rank they behave like the random wait, which needs no lists
 - That a second mayday would be as fast as the first. It waited up to 400 ms for the interval of each client's feed. An expedited entry now skips that.
 - That a threshold for the weaker signals of Europe would bring its 112 broadcasts down to 24. It gave 105. An urgent frame waited 25 to 55 ms in those radios, so most drones had decided before they heard another.
 
+## A burst
+
+`wifi.yaml` with 150 jobs and 2,500 messages a second, seed 8101, and 142 maydays in 10 s. The first version broadcast one entry a second, and flooded the others, urgently once a link was slow.
+The mesh went to 91% busy, and was still at 89% 8 s after the load had ended.
+
+| Step | At the post, p50 / p99 (ms) | At all hands, p50 / p99 (ms) | Jobs on time |
+|---|---|---|---|
+| One wave a second | 722 / 6,082 | 1,401 / 10,433 | 75% |
+| A budget of 20 KB/s for each drone's log, and broadcasts to the cells | 239 / 6,398 | 1,209 / 7,230 | 83% |
+| The same with a budget that falls on a busy channel | 204 / 4,657 | 9% were missing after 10 s more | 89% |
+| A wave for every entry, with fewer repetitions | 141 / 1,235 | 135 / 1,185 | 86% |
+| **Waves charge the budget, so reports wait; relays wait four times as long; states count thrice** | 71 / 317 | 91 / 420 | 99.8% |
+
+The wrong guess was that a burst belongs in batches because broadcasts are slow. The flood took 3.5 MB/s with its duplicates and detours, on the weak links too, whereas a wave in a burst takes 11 frames.
+The last row allowed 49 waves a second. At 50 maydays a second they collided, and each took 40 frames, so the limit is now 24.
+
+**500 maydays in 10 s still collapse the mesh.** @@MASS@@
+The urgent unicasts to the post take 3,500 to 7,000 hops a second with their retries, each in a frame of its own, and no flow control covers them.
+
+On links that do not interfere, `mass-mayday` has 53 / 121 ms at the post and 201 / 508 ms at all hands, against 48 / 105 and 191 / 487 before (seed 8101).
+
+## What stands in the way
+
+With one mayday in 2 s, about one in four still needs over 0.5 s for its last handheld on a loaded swarm. Nearly all of those have the mayday, and wait for an ordinary message of the same sender that is still on its way.
+The others have lost their drone and are searching.
+
 ## Authentication
 
 A receiver has no session with the root, so the root signs. That costs each node one verification for each mayday. A key for each drone in the link lists would have doubled their size.

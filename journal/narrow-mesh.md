@@ -36,6 +36,21 @@ Worse were 3 dB less power (8% lost), longer links (9,880 ms), only MCS 2 and 3 
 The deliveries take 500 KB/s. A message that needs over 3 s causes copies and announcements, so the shorter holds did not even add airtime here.
 On `three_radio`, at 12,000 datagrams a second, a similar rule took the p99 from 1,540 to 1,396 ms for 8% more frames. **Past the limit it is harmful:** on seed 42 at 1,300 a second, the p99 rose from 5.5 s to between 6.1 and 8.6 s.
 
+## At the whole load
+
+With the flow control of messages, seed 9405 carried 30 jobs and 500 messages a second for 20 s: 99.3% of the jobs on time, and a message p99 of 3.5 s. **Seed 9406 does not.** Its channel collapsed,
+because the fixed windows keep the radios' queues short, and the flow control took 57% of busy time for healthy. The link therefore reports a higher share on 20 MHz.
+
+| Seed 9406, factor on the busy share | Frames on the air | Jobs on time | Messages delivered within the drain |
+|---|---|---|---|
+| 1 (40 s of load; the others have 26 s) | 4.3 | 89% | 49% |
+| **1.25** | 2.5 | 96% | 64% |
+| 1.25, with a window of 511 and wider ones for copies | 2.4 | 94% | 75% |
+| 1.5 | 2.1 | 99% | 55% |
+| 1.5, with windows that double | 2.0 | 96% | 55% |
+
+At 1.5 the copies alone keep the signal high, and the messages get a third of what they need.
+
 ## Wrong guess: that turns would remove the hidden senders
 
 Each drone released its batches only at its phase of a cycle of 200 or 300 ms, by its place on a Hilbert curve in a tile of 6 or 8 km. With RTS, 43 to 45% of the packets were still retried, against 46%, and the p99 was 5.5 to 7.7 s against 5.5 s.

@@ -129,6 +129,9 @@ func (b *burstTransport) describeLink(_ time.Duration, description *mesh.Link) {
 	}
 	description.HasBulkRadio = b.selectBulkLane().isThird()
 	description.RadioBytesPerSecond = rate // a channel carries one link at a time
+	if b.radio.isNarrowMesh() {
+		description.BusyShare *= narrowBusyFactor
+	}
 	description.RoundTrip, description.QueueDelay, description.Hold = b.getMeanDelay(laneVoice), hold+wait, hold
 	description.Timeout = timeoutAttemptCount*b.getLaneTimeout(laneVoice) + b.getUrgentAckDelay(laneVoice) + hold + 2*b.getSpike()
 	description.IsBusy = wait > busyQueueDelay || b.lag > busyDelay || b.stall > maxSpike

@@ -54,10 +54,18 @@ var holdPolicies = [interfaceCount]holdPolicy{
 	},
 }
 
+// narrowBusyFactor raises the busy share that a narrow mesh reports to the flow control of messages. Such a channel collapses
+// without a queue, at a share that is healthy on a wide one. See journal/narrow-mesh.md.
+const narrowBusyFactor = 1.25
+
+func (r *radioInterface) isNarrowMesh() bool {
+	return r.kind == InterfaceMesh && r.local.widthsMHz[radio.RoleMesh] == baseWidthMHz
+}
+
 // getHoldPolicy returns the policy of r. A narrow mesh is full at a smaller busy share, which omits its reservations and hidden senders.
 func (r *radioInterface) getHoldPolicy() *holdPolicy {
 	policy := holdPolicies[r.kind]
-	if r.kind == InterfaceMesh && r.local.widthsMHz[radio.RoleMesh] == baseWidthMHz {
+	if r.isNarrowMesh() {
 		policy.hold.saturatedShare, policy.ackDelay.saturatedShare = 0.3, 0.25
 	}
 	return &policy

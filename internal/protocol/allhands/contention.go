@@ -13,7 +13,7 @@ import (
 // The other records share the links' batches, which wait on each hop, so every timeout of the log grows with that wait.
 // See journal/maydays-on-a-shared-channel.md.
 
-// A drone *expedites* an urgent entry: it floods and delivers it in ClassUrgent, and pushes it to the clients that arrive soon after it.
+// A drone *expedites* an urgent entry: it floods and delivers it in ClassUrgent unless it is broadcast, and pushes it to the clients that arrive soon after it.
 const (
 	// It expedites one entry per expediteInterval, after a burst of expediteBurst. That bounds the frames of a mass mayday.
 	expediteInterval, expediteBurst = time.Second, 4
