@@ -25,7 +25,7 @@ The prediction is right on a quiet channel and too high on a busy one, where the
 | `two_radio`, 150 jobs/s, 40% busy | 12% | 34% | 40% | 51% | 71% | 85% |
 
 **The rate limit** gains little. On `two_radio` with 1,500 messages/s, it lowered the forwarded share from 66 to 60%, and the jobs on time were equal. On `europe`, pricing the upload's airtime at 2 instead of 6 gave 48 instead of 63%, for 12% more upload airtime and no more jobs.
-A limit of MCS 0 is excluded: its packets last 1.8 ms, and a trace showed about half of such frames hit on a channel that was only 12% busy.
+A limit of MCS 0 is excluded: its packets last 1.8 ms, and in the traces of two slow uploads a third or more of such frames failed, on channels that were under 20% busy.
 
 ## Which drones share a channel
 
@@ -78,9 +78,12 @@ RTS and CTS before a drone's long frames lowered the access channels' airtime by
 
 **Nearer partners.** 2.5 times the cost of distance forwarded 62% instead of 67% at the whole load, and carried no more jobs or messages.
 
+**More overhearing where the mesh is worst.** At 280 jobs/s and 3,500 messages/s, most refusals come from a few drones in the middle, whose copies get 10 to 35 Mbit/s. Adding their interval between grants to the cost of a copy, and visiting within
+900 m on a mesh that is 60% busy, forwarded 62% instead of 64 to 67%. The jobs on time went from 96.4 to 94.6% and from 99.0 to 99.4% (seeds 9461 and 9462), so that was not kept.
+
 ## What stands in the way
 
-- **Only 35 to 45% of the chunks are overheard,** against 56 to 67% in the prototype, whose groups were 20 s old and used the radar channels freely. Here about half of the uploads have a listener on three radios, and it hears two thirds of each.
+- **Only 32 to 45% of the chunks are overheard,** against 56 to 67% in the prototype, whose groups were 20 s old and used the radar channels freely. Here about half of the uploads have a listener on three radios, and it hears two thirds of each.
 - **More overhearing no longer helps `wifi.yaml`.** At its whole load, 57% forwarded instead of 67% gave the same jobs on time (96%), and 61% of the messages instead of 65%.
 - **The access channels are the limit of the jobs** on `wifi-incompressible` and `wifi-two-radio`. Of the granted jobs that were never stored, 57 of 73 and 43 of 43 had an upload that took over 0.9 s or did not end. In the logs, most came from handhelds over 800 m away, in busy cells.
 - **A job still costs about five small frames between drones.** An offer that waits for the end of the upload could carry the request for the bitmap, and its answer the lease. That would delay the division of the work, and is untried.
