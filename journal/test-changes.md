@@ -50,7 +50,7 @@ A model that wrote none of those redesigns compared the tests with commit f8f3d3
 | `message`: a second restart during the search for copies | `TestStoredMessageSurvivesTheLossOfItsRecordsAndASecondRestart` | Each message arrives once. It may be `late`, which is the documented contract |
 | `message`: a local message is `delivered` within 1 s behind a lost predecessor | `TestLocalMessagesDoNotWaitForALostPredecessor` | The inbox has it within 100 ms. **The status takes 1.02 s**, with or without a loss, because it waits 1 s for an acknowledgement. The test allows 1.1 s |
 | `custody`: no repeated offers on an occupied link; bounded batches | `lane_test.go` | Holds. The removal of each of the three conditions of `isLaneFree` fails a test |
-| `console`: open maydays after each delivery | `checkOpenMaydays` in `TestRandomHistoriesConverge` | **It found a wrong state**: a mayday whose record is damaged stays open after its cancellation until a peer supplies the record. That is now a known issue, and the check skips such a mayday. Otherwise it holds: an end needs an event that the handheld itself has |
+| `console`: open maydays after each delivery | `checkOpenMaydays` in `TestRandomHistoriesConverge` | **It found a wrong state**: a mayday whose record was damaged stayed open after its cancellation until a peer supplied the record. A cancellation now ends the stored incident (`TestCancellationEndsADamagedMayday`). An incident with damaged records is not split, so the check lets a damaged, cancelled mayday be open only while another of its incident has no cancellation. Otherwise it holds: an end needs an event that the handheld itself has |
 | `console`: a mayday shows within 500 ms under recovery load | `TestRepairsDoNotHoldBackANewMayday` | Holds with the former delays, while the post serves 48 repairs or repairs itself. It fails if each record instead of each read takes 2 ms, since a fold has 256 changes |
 | `console`: the status 503, and the fault for a lost record | `TestUnreadableRecordFailsAListingAndDamageCostsOnlyItsEvent` | Holds |
 | `console`: the same answers as a log whose disk is full | `TestStoredPagesGiveTheAnswersOfALogInMemory` | Holds, apart from revisions, which are local. It has 3,000 findings instead of 21,000, since all findings are now on pages |

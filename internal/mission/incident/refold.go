@@ -153,6 +153,10 @@ func (r *refold) readEvents() error {
 			for _, open := range r.index.openByAddress[record.GetAddress()] {
 				ids = append(ids, open.id)
 			}
+		case record.Kind == event.KindCancellation: // its topic leads to no mayday whose record is damaged
+			for _, open := range r.listOpenMaydays(record.GetAddress()) {
+				ids = append(ids, open.id)
+			}
 		case record.Kind == event.KindAction && !record.Has(event.Batch):
 			keys = append(keys, event.FormatIDs(record.Names)...)
 			// While a root is damaged, its key may resolve to its stored incident instead of the reference.
@@ -234,11 +238,15 @@ func (r *refold) listChanges() (changed, removed []*fold.Incident) {
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(r.previous)) {
-		// The incident of a damaged event stays until a peer has supplied that event again.
+		// The incident of a damaged event stays until a peer has supplied that event again. Only a cancellation changes it.
 		record := r.previous[id]
 		hasRoot := slices.ContainsFunc(event.ParseIDs(record.MessageIDs...), func(root message.ID) bool { return r.events[root] != nil })
 		if !isCurrent[id] && (hasRoot || record.Kind == fold.KindReference) {
 			removed = append(removed, record)
+		} else if !isCurrent[id] {
+			if cancelled := record.ApplyCancellations(r.events); cancelled != nil {
+				changed = append(changed, cancelled)
+			}
 		}
 	}
 	return changed, removed

@@ -384,13 +384,13 @@ func (h *history) deliverRandomly() {
 func (h *history) checkOpenMaydays(p *commandPost) {
 	synctest.Wait()
 	require.NoError(h.t, p.log.Refresh(h.t.Context()))
-	isOpen := map[string]bool{}
+	isOpen, incidentRootIDs := map[string]bool{}, map[string][]string{}
 	for _, phone := range []string{"", "Ana"} {
 		list, err := p.log.ListIncidents(h.t.Context(), incident.Query{Reader: phone, Kind: fold.KindMayday})
 		require.NoError(h.t, err)
 		for _, record := range list.Incidents {
 			for _, id := range record.MessageIDs {
-				isOpen[id] = record.IsOpen()
+				isOpen[id], incidentRootIDs[id] = record.IsOpen(), record.MessageIDs
 			}
 		}
 	}
@@ -409,14 +409,16 @@ func (h *history) checkOpenMaydays(p *commandPost) {
 			isNamed[id] = isNamed[id] || record.Kind == event.KindCancellation // a handheld repeats a cancellation for a mayday that its disk had lost
 		}
 	}
+	lacksCancellation := func(id string) bool {
+		return !slices.ContainsFunc(maydays, func(later *root) bool { return isHeld[later.id] && slices.Contains(later.knownIDs, id) })
+	}
 	for index, mayday := range maydays {
 		switch open, isShown := isOpen[mayday.id.String()]; {
 		case !mayday.isMayday || !isShown:
-		case !isHeld[mayday.id]: // its record is damaged; see TestKnownIssueDamagedMaydayStaysOpenUntilAPeerSuppliesIt
+		case open && !isHeld[mayday.id]: // an incident with damaged records is not split, so it is open while one of its maydays is
+			require.True(h.t, slices.ContainsFunc(incidentRootIDs[mayday.id.String()], lacksCancellation), "%s shows the damaged and cancelled mayday %s", p.self, mayday.id)
 		case open:
-			require.False(h.t, slices.ContainsFunc(maydays, func(later *root) bool {
-				return isHeld[later.id] && slices.Contains(later.knownIDs, mayday.id.String())
-			}), "%s shows the cancelled mayday %s", p.self, mayday.id)
+			require.True(h.t, lacksCancellation(mayday.id.String()), "%s shows the cancelled mayday %s", p.self, mayday.id)
 		default:
 			isRepeated := slices.ContainsFunc(maydays[index:], func(later *root) bool { return later.hasSamePerson(mayday) && isNamed[later.id] })
 			require.True(h.t, slices.ContainsFunc(maydays[index:], func(later *root) bool {

@@ -207,28 +207,98 @@ func TestUnreadableRecordFailsAListingAndDamageCostsOnlyItsEvent(t *testing.T) {
 	require.Equal(t, 1, p.getAlerts("").OpenSurvivorCount)
 }
 
-// cancelDamagedMayday gives a post without a link the cancellation of a mayday whose record is damaged there.
-func (m *mission) cancelDamagedMayday() *commandPost {
+func (p *commandPost) damageEvents(ids ...string) {
+	for _, id := range event.ParseIDs(ids...) {
+		p.setRecordError(getEventKey(id), store.ErrCorrupt)
+	}
+}
+
+// deliverLatest gives recipient the latest mayday or cancellation of sender, without a repair.
+func (m *mission) deliverLatest(sender, recipient *commandPost) {
+	sent := slices.DeleteFunc(sender.listSent(), func(sent message.Status) bool { return sent.ContentType != client.ContentTypeMayday })
+	m.deliver(sent[len(sent)-1], recipient)
+	waitUntilIdle()
+}
+
+func TestCancellationEndsADamagedMayday(t *testing.T) {
+	runMission(t, func(m *mission) {
+		post, sender := m.nodes[0], m.nodes[1]
+		ids := []string{m.send(sender, "", client.Mayday{}, allHands), m.send(sender, "", client.Mayday{}, allHands)}
+		m.deliverAll()
+		post.damageEvents(ids...)
+		m.send(sender, "", client.Mayday{Cancel: true}, allHands)
+		m.deliverLatest(sender, post)
+		expected := []string{"mayday h1 cancelled new"}
+		require.Equal(m.t, expected, summarizeIncidents(post.listIncidents("")))
+		m.requireNothingOpen(post)
+		require.Len(m.t, post.getAlerts("").Faults, 1)
+		m.restart(post)
+		require.Equal(m.t, expected, summarizeIncidents(post.listIncidents("")))
+		m.deliverAll()
+		require.Equal(m.t, expected, summarizeIncidents(post.listIncidents("")))
+	})
+}
+
+func TestCancellationOfADamagedMaydayEndsItsAssignment(t *testing.T) {
+	runMission(t, func(m *mission) {
+		post, sender := m.nodes[0], m.nodes[1]
+		id := m.send(sender, "", client.Mayday{}, client.AddressCommandPost)
+		m.deliverAll()
+		m.respond(post, id, client.ResponseAssigned, "h3")
+		m.deliverAll()
+		post.damageEvents(id)
+		m.send(sender, "", client.Mayday{Cancel: true}, client.AddressCommandPost)
+		m.deliverLatest(sender, post)
+		m.requireNothingOpen(post)
+		m.deliverAll()
+		m.requireNothingOpen(post, sender, m.nodes[3])
+	})
+}
+
+// overtakeCancellation gives the post two maydays of one person, and the cancellation between them once damagedIndexes of them are damaged there.
+func (m *mission) overtakeCancellation(damagedIndexes ...int) (post *commandPost) {
 	post, sender := m.nodes[0], m.nodes[1]
-	id := m.send(sender, "", client.Mayday{}, allHands)
+	ids := []string{m.send(sender, "", client.Mayday{Text: "first"}, allHands)}
 	m.deliverAll()
-	post.setRecordError(getEventKey(event.ParseIDs(id)[0]), store.ErrCorrupt)
 	m.send(sender, "", client.Mayday{Cancel: true}, allHands)
+	ids = append(ids, m.send(sender, "", client.Mayday{Text: "second"}, allHands))
+	post.addDelivery(newRepeat(sender.listSent()[2]))
+	waitUntilIdle()
+	require.Equal(m.t, ids, post.listIncidents("status=open")[0].MessageIDs)
+	for _, index := range damagedIndexes {
+		post.damageEvents(ids[index])
+	}
 	m.deliver(sender.listSent()[1], post)
 	waitUntilIdle()
 	return post
 }
 
-func TestDamagedMaydayEndsOnceAPeerSuppliesIt(t *testing.T) {
+func TestEarlierCancellationEndsNoDamagedMayday(t *testing.T) {
 	runMission(t, func(m *mission) {
-		post := m.cancelDamagedMayday()
-		require.Len(m.t, post.getAlerts("").Faults, 1)
+		post := m.overtakeCancellation(0, 1)
+		require.Len(m.t, post.listIncidents("status=open"), 1)
 		m.deliverAll()
-		require.Equal(m.t, []string{"mayday h1 cancelled new"}, summarizeIncidents(post.listIncidents("")))
+		require.ElementsMatch(m.t, []string{"mayday h1 active new second", "mayday h1 cancelled new first"}, summarizeIncidents(post.listIncidents("")))
 	})
 }
 
-func TestKnownIssueDamagedMaydayStaysOpenUntilAPeerSuppliesIt(t *testing.T) {
-	knownissue.Expect(t, "an incident whose event is lost to disk damage is not derived again until a peer supplies that event")
-	runMission(t, func(m *mission) { m.requireNothingOpen(m.cancelDamagedMayday()) })
+func TestOtherPersonsCancellationEndsNoDamagedMayday(t *testing.T) {
+	runMission(t, func(m *mission) {
+		post, sender := m.nodes[0], m.nodes[1]
+		id := m.send(sender, "Ana", client.Mayday{}, allHands)
+		m.deliverAll()
+		post.damageEvents(id)
+		sender.damageEvents(id) // the next cancellation of Ana names it, whoever has that callsign
+		sender.applyChange(func() { sender.phonePersonID = 77 })
+		for _, phone := range []string{"", "Ana"} {
+			m.send(sender, phone, client.Mayday{Cancel: true}, allHands)
+			m.deliverLatest(sender, post)
+			require.Len(m.t, post.listIncidents("status=open"), 1, "phone %q", phone)
+		}
+	})
+}
+
+func TestKnownIssueDamagedMaydayLeavesItsIncident(t *testing.T) {
+	knownissue.Expect(t, "an incident with an intact mayday is derived without its damaged ones until a peer supplies them")
+	runMission(t, func(m *mission) { require.Len(m.t, m.overtakeCancellation(1).listIncidents("status=open"), 1) })
 }
