@@ -59,7 +59,7 @@ A model that wrote none of those redesigns compared the tests with commit f8f3d3
 | `console`: an outdated post sends no later private text to a former member | `TestFormerMemberReadsNoLaterPrivateTextOfAnOutdatedPost` | **Weaker.** The text is now sent without an operator's action, so that the team gets a warning at once. A former member that knows of its move stores and shows none of it. The guarantees now name this case |
 | `console`: ends that overtake their incidents | `TestNewPostKeepsEndsThatArriveBeforeTheirIncidents` | Holds |
 | `console`: the card survives the first of two closures | `TestAssigneeKeepsItsCardUntilBothSightingsOfAnAssignmentAreClosed` | Holds |
-| `console`: a replacement has nothing open after a restored post's reassignment | `TestReassignmentByARestoredPostOverrulesNoLaterAction` | Holds. It shows the mayday as closed, and does not get the finding that is now another's |
+| `console`: a replacement has nothing open after a restored post's reassignment | `TestReassignmentByARestoredPostOverrulesNoLaterAction` | **Weaker.** It shows the mayday as closed and has no assignment. In about half of the runs it also lists the finding, which was its predecessor's, as open with its new assignee |
 | `cli`: a sidecar that no job has used is replaced | `TestWatchReplacesASidecarThatNoJobHasUsed` | Holds, with a corrected sidecar. That of another recording is now ignored, and modification times no longer count |
 | `channel`: survey IDs, and the airtime of unicasts within 2% | `wifi.TestSurveyShowsTheAirtimeOfUnicastsOnTheirChannelOnly` | Holds on the Wi-Fi model |
 
