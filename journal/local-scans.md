@@ -23,7 +23,8 @@
 `auto` was slower than `handheld` there. The likely cause is the shared host, on which the drones add no core; it was not measured on separate computers.
 
 35,000 files on a handheld with four cores, 20 Mbit/s links and reports took 776 s at a load of 60 to 190. All succeeded, 20,361 of them locally, and 30,439 had detections.
-The handheld's own process took 17 ms per image, and 512 MB at its peak. That run did not check the delivery of the reports' pictures.
+The handheld's own process took 17 ms per image, and 512 MB at its peak. That run did not check the reports' delivery.
+With 5,000 files, which took 81 s, the post had all 4,334 reports about 40 s later, and none had lost its pictures to a full queue.
 
 ## Decoding once
 
