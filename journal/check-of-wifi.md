@@ -64,7 +64,7 @@ CI runs `wifi.yaml` with `check --safety`.
 
 ## Open
 
-- **A backlog can stall for a minute.** With seed 5000, a handheld returned after 42 s without coverage. 26 of its messages stayed `queued` until the record ended 55 s later, and two team mates lacked them, although both got other messages.
+- **A backlog could stall for a minute,** until [a wait came to end with the link](flow-control.md). With seed 5000, a handheld returned after 42 s without coverage. 26 of its messages stayed `queued` until the record ended 55 s later, and two team mates lacked them, although both got other messages.
   Its later all-hands message reached those two as `early` and became `stored`, which breaks `P3-acknowledged-prefix`. One cause is fixed below. The simulator shows a similar tail, and delivers everything in the end:
 
   | Code | Last delivery in s, for four seeds of that scenario with 240 messages/s; the load ends at 60 s |

@@ -11,7 +11,7 @@ temporary traces, and to let the trial run past its limit.
 |---|---|---|---|---|
 | 790392 | d71f26b3 | A half-open link | Livelock: it lasted until the run ended, 520 s later | No |
 | 781016 | 62727a3e | An empty receipt overtakes an offer | Livelock that only wastes traffic | Yes |
-| 660168, 4552, 4016; 790176 | 34f86a67; d71f26b3 | The flow window stays at its minimum | Delay | Yes |
+| 660168, 4552, 4016; 790176 | 34f86a67; d71f26b3 | The flow window stays at its minimum | Delay | [Replaced](flow-control.md) |
 | 781008; 4376, 660168 | 62727a3e; d71f26b3 | The upload backoff almost stops | Delay, or refusal | [No](upload-grants.md#an-interval-instead-of-a-backoff) |
 | 781008, 790872 | d71f26b3 | The third copy is shown late | Delay | Yes |
 | 790136 | d71f26b3 | A ferry's contact is not used | Delay | Yes |

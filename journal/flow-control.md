@@ -1,12 +1,98 @@
-# End-to-end flow control on a shared channel
+# One rule of flow control for messages
 
-**Problem.** An overloaded Wi-Fi swarm did not recover. The [throttle](message-throttle.md) prices a submission by its bytes and the radio's rate, which says nothing about frames on a shared mesh, and its longest interval
-still admits 1,250 messages a second. Submissions timed out and were repeated, and senders then delivered around their drones.
+**Problem.** At 52a536b7 ordinary messages had two limits: [a throttle](message-throttle.md) with five cases, and on Wi-Fi [a window](#the-first-window). Neither helped in these cases.
 
-The small overload is `wifi-small.yaml` on the profile `europe`, seed 1, for 30 s: 4 jobs and 60 messages a second, and 56 and 940 more from 5 to 15 s. A 50% larger surge at 17429763 still lacked 35% of its messages 60 s after the load,
-with 1,260 submissions a second for 598 messages, and handhelds that changed drones 1,615 times.
+| Case | Symptom |
+|---|---|
+| An overloaded Wi-Fi mesh | It delivered a third of what it carries without an overload, and did not recover |
+| A busy command post | Deliveries fell from 3,320 to 864 a second at f8f3d34d. With [leaner deliveries](lean-deliveries.md), 4% of 10 s of `hot-post.yaml` were still missing 5 s later |
+| A mesh that others keep 55% busy | The window stayed at two slots, or under one message a second |
+| A drone that leaves while a message waits there | Its sender stopped all ordinary messages for twice the reported wait, up to 60 s, whatever became of the link. I found that by reading, and `TestBacklogMovesToTheNextDroneWhenItsDroneLeaves` now covers it. The real-process run that had stalled passes at 16ae769d |
 
-## Options
+**Decision.** [One window on each drone](../docs/messages.md#flow-control), with a guaranteed rate as its floor, and credit toward senders and from recipients. The throttle's interval, its pacer, its three decays and the sender's batch rule are gone.
+The three resources still have a guaranteed rate each. The code did not shrink, because the recipient's credit is new. Each figure below is one run, unless it names several seeds, and other layers changed between some rows.
+
+## The overloaded mesh
+
+`wifi-two-radio.yaml` with 7,000 messages a second and no jobs, seed 9401, for 16 to 32 s. That is about twice its capacity.
+
+| Design, cumulative | Delivered/s after 12 s | What the trace showed |
+|---|---|---|
+| The first window | 900 to 1,100 | 1,100 copies and 3,300 custody states a second, for 1,900 deliveries |
+| Each hop marks a long wait; a marked quarter shrinks the window | 1,000 to 1,150 | Only near receipts return from a collapsed mesh, and they have no mark |
+| A receipt that takes 3 s counts as a mark | 640 to 830, or 2,100 with a limit of 55% on the drone's own busy share | A quarter of the receipts of a healthy mesh take that long, because each hop holds them. It limited 3,000 offered to 2,650 |
+| The mark includes the busy share | 360 to 740 | New messages were at their floor. Announcements, copies, pings and mark queries alone kept the mesh collapsed |
+| A lost message is pushed again instead of announced | 250 to 470 | Late messages are not lost, so 1,500 pushes a second were duplicates |
+| No copies and few retries while congested; late messages stay in the window | 900 to 1,800 | No collapse, but the window either overshot or fell to its floor on marks that were 6 s old |
+| The window follows the mean load, once in each round trip | 1,900 to 3,400, falling | The rates of the links decay slowly above a load of 1 |
+| **A faster decrease, and a target of 66% busy** | 2,400 to 3,900 | A mean of 3,600 over 32 s. The last two rows also have the access channel as a second path between drones |
+
+The busy share of one drone does not say where the cliff is. At the capacity, a drone at the edge senses 45% and one in the middle 70%. The highest share on a path is about the same for all, so the hops enter it into the datagram.
+A light load already keeps the channel 45% busy, because each link sends a frame in each hold.
+
+The threshold is not too early. These are `wifi.yaml` at 255 jobs and 4,250 messages a second for 30 s, seed 9402, at ebd1da5e:
+
+| A load of 1 is | Jobs on time | Messages delivered 5 s after the load | Mean wait in the mesh radio |
+|---|---|---|---|
+| **66% busy, or 0.3 holds** | 96.2% | 77% | 107 ms |
+| 76% busy, or 0.5 holds | 85.6% | 74% | 347 ms |
+
+That run also showed a fault. A drone sampled one of its links for each submission, and counted the sample only if it was congested. The drones of the command post thus closed their windows while their paths were free.
+With one sample of the median link in each review, the p99 of the messages from 4 to 12 s fell from 5.3 and 7.1 s to 2.7 and 3.2 s.
+
+At 240 jobs and 4,000 messages a second for 20 s (seed 9401), the first window delivered 75% with 97.0% of the jobs on time, and this one 93% with 99.2%.
+
+## The busy command post
+
+`hot-post.yaml`, seed 9401. I expected the queue in the links toward the post. It is in the post's own radio, which six drones fill together while each of their links looks free.
+
+| Signal and credit | Deliveries/s | Message p99; urgent p99 |
+|---|---|---|
+| The hops' marks | Fell to 1,200 | 7% are missing; 2.0 s |
+| And each link's excess delay | Fell to 2,550: the link's baseline absorbs a standing queue within seconds | |
+| The round trip of the recipient's links above its minimum; equal credit | 3,900 to 4,600. The drones with the most senders kept the whole backlog | About 11 s; 0.16 s |
+| **The same, proportional, and more credit for older messages** | 4,040 to 4,940 | 5.5 s; 0.16 s |
+
+The sender then stopped pushing the predecessors of an urgent message that its drone pushes anyway, which had been 6% of the deliveries. [The manual](../docs/messages.md#measurements) has later figures of three seeds.
+A step to 20,000 messages a second for 3 s still halves the post's rate for 7 s, because the windows open before the first credit returns. It then takes 5,300 a second.
+
+## Processors and narrow radios
+
+The ten overload trials of the test suite needed three corrections. With the first two designs, 16 further seeds from 520000 passed, with 99.0% and 98.7% of the throttle's jobs.
+
+| Seed | Failure | Correction |
+|---|---|---|
+| 13, 18011 | 85% and 76% of the best goodput, on a narrow access radio | Count the headers, and fall to the lowest share when jobs are shed: 90% and 82%. A share of 4% instead of 5%, and one flag in the reports instead of a Wait for each message: 90% and 88%. Later changes took the second to 84%, so the share is now 3% |
+| 17 | 4 or 5 of 261 jobs were refused 14 s after the overload, when the backlog had raised the lag again | Slower growth did not help. A backlog now yields at half of the lag: none |
+
+## Wrong guesses
+
+- That a wait could simply be long while the link lasts. A drone can drop a reported submission whose predecessor it lacks, and 2,000 messages of a relaunch then waited 24 s. The drone now cancels the wait.
+- That a guaranteed rate is harmless as a floor of the window. A saturated access radio guarantees hundreds of messages a second, and opened the windows of `wifi-overload.yaml` from 10 to over 30.
+- That a cap on the growth by the drone's own busy share would prevent the overshoot. It did, and gave the drones of the command post a p99 of 11 s on a healthy mesh.
+
+## What stands in the way
+
+**`wifi-overload.yaml` still collapses, and does not recover within 30 s** (seed 9401, 60 s). Before the surge, 99.4% of the jobs are on time and the messages keep up. In it, the windows close within 4 s, and 37 jobs a second
+are on time. But the jobs' copies alone collapse the 20 MHz mesh. 30 s later only 70% of the jobs are on time, about 60 messages arrive in a second, and urgent ones take over 15 s. New messages are then a small part of the mesh's datagrams:
+
+| Relayed on the mesh, 28 s after the surge | Hops/s | KB/s |
+|---|---|---|
+| Custody, mostly queries to holders that are no neighbors | 11,900 | 1,536 |
+| Announcements, probes and their replies | 6,600 | 595 |
+| Deliveries and receipts | 1,800 | 494 |
+| Floods, probably mark queries | 5,100 | 183 |
+
+Routing meanwhile counts 4,600 detours and 3,500 reroutes a second. The next step is to apply the same load signal to custody's queries and third copies. I did not, because their timing decides the promises about repairs.
+
+Past the capacity, a drone in the middle has a loaded link on every path, and falls to its guaranteed rate while those at the edge keep ten times as much. Messages also yield to the copies of jobs, which share no such signal.
+
+## The first window
+
+It ran until 52a536b7, only on Wi-Fi. Its small overload is `wifi-small.yaml` on the profile `europe`, seed 1, for 30 s: 4 jobs and 60 messages a second, and 56 and 940 more from 5 to 15 s.
+With the throttle alone, a 50% larger surge at 17429763 still lacked 35% of its messages 60 s after the load. With the window, at 52c4f622, all 11,195 messages arrived, the last 34 s late.
+
+### Options
 
 | Option | Verdict |
 |---|---|
@@ -15,7 +101,7 @@ with 1,260 submissions a second for 598 messages, and handhelds that changed dro
 | Credit from each recipient | It protects a busy recipient, which requests already do. The mesh between all pairs is the bottleneck. Not built |
 | **A window at each drone, freed by receipts, and a stop for the senders whose submissions wait** | It acts within one receipt, needs no estimate of the capacity, and the excess crosses access once |
 
-## Which signal shrinks the window
+### Which signal shrinks the window
 
 | Signal | Result |
 |---|---|
@@ -43,17 +129,7 @@ I suspected that the backlog's limits starve a mesh that has recovered. They do 
 
 The last is better for jobs, but a healthy mesh at 100 jobs and 1,667 messages a second is already 57 to 60% busy.
 
-## Retries
+### Retries
 
 With the window closed, `wifi-overload.yaml` still sent 2,607 announcements and 1,713 probes a second, because the retry budget allows 64 for each drone and 8 for each handheld. On a contended channel a drone now leaves the delay of one hop between
 unanswered retries, and a handheld three timeouts. An answer returns that time. I did not measure this by itself.
-
-## Result
-
-At 52c4f622, with the other layers' changes too, the small overload delivers all 11,195 messages, the last 34 s late, with an urgent p99 of 0.6 s. Jobs get 9.5 a second during the surge, and 81% are on time from 3 s after it.
-
-**The full `wifi-overload.yaml` still collapses.** At 00ba4590, with 8 jobs a second and a surge of 4,700 messages a second for 8 s, 6,091 of 40,203 messages arrive within 24 s, and 36% of the jobs are on time. The windows close to
-590 transmissions a second, but the 20 MHz mesh of 150 drones stays 92% busy with 5,812 reroutes and 8,078 relayed directory datagrams a second. It also collapses at 15 jobs and 250 messages a second, so no window can keep it stable yet.
-
-**The throttle remains** for links that share no channel, and for a lagging processor. Its five cases are fitted to overload trials that a window would have to pass anew, and I did not try that.
-The change adds `flow_control.go` and one packet type, Wait: without it a sender cannot tell a waiting submission from a lost one.

@@ -1,5 +1,7 @@
 # Slowing ordinary messages, and not transmitting during the sync
 
+[One window](flow-control.md) has since replaced the throttle, and kept its guaranteed rates.
+
 **Problem.** In overload only jobs were shed, so messages took the whole processor or channel, and a mayday waited for predecessors
 that were stuck in full queues. A window cannot help: one message in flight from each of 2,500 handhelds is already five times the peak load.
 

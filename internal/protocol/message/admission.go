@@ -198,6 +198,7 @@ func (c *Custodian) endAdmission(id ID) {
 // reviewFlow adapts the window, and looks after the admitted and the waiting submissions.
 func (c *Custodian) reviewFlow() {
 	q, now := &c.queue, c.Clock.Now()
+	c.sampleMeshLoad()
 	c.reviewAdmitted(now)
 	if c.flow.adaptLimit(now, len(q.waiting) > 0) {
 		c.Counters["message_flow_decreases"]++
@@ -205,7 +206,7 @@ func (c *Custodian) reviewFlow() {
 	q.expireCredits(now)
 	c.admitWaiting()
 	c.reviewWaiting(now)
-	if q.admitted.Len()+len(q.waiting)+q.recipients.Len() > 0 || c.flow.limit != idleWindow {
+	if q.admitted.Len()+len(q.waiting)+q.recipients.Len() > 0 || c.flow.limit != c.flow.getIdleLimit() {
 		c.timers.ScheduleAfter(&q.reviewTimer, reviewInterval)
 	}
 }
@@ -238,7 +239,7 @@ func (c *Custodian) recordOverdue(admitted *admission) {
 	if known := c.queue.recipients.Get(admitted.recipient); admitted.isInWindow && !known.isOverdue {
 		known.isOverdue = true
 		c.Counters["message_flow_timeouts"]++
-		c.recordPathLoad(overdueLoad)
+		c.recordPathLoad(overdueLoad, false)
 	}
 }
 

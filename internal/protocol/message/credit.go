@@ -132,10 +132,8 @@ func (c *Custodian) hasRecipientCredit(s *pendingSubmission) bool {
 
 // handleFeedback takes that of a receipt. A credit lapses with the receipts, so that the messages to a recipient that has left get stored.
 func (c *Custodian) handleFeedback(recipient mesh.NodeID, received deliveryFeedback) {
-	// The prompt receipts of the drone's own handhelds would hide a collapse of the mesh.
-	if _, isLinked := c.network.GetLink(recipient); !isLinked || received.pathLoad > c.flow.pathLoad || c.flow.usedCount <= 1 {
-		c.recordPathLoad(received.pathLoad)
-	}
+	_, isLinked := c.network.GetLink(recipient)
+	c.recordPathLoad(received.pathLoad, isLinked)
 	if known := c.queue.recipients.Get(recipient); known != nil {
 		known.isOverdue = false
 		known.credit, known.expiresAt = received.credit, c.Clock.Now()+max(c.getTimeout(), time.Second)

@@ -2,6 +2,7 @@ package message
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
@@ -11,9 +12,10 @@ import (
 // but not below a guaranteed rate, and otherwise grows. admission.go applies it, and credit.go passes it on to the
 // senders, so that a backlog stays on their disks. See journal/flow-control.md.
 const (
-	// idleWindow is the size, in messages, from which a window starts.
-	idleWindow     = 24
-	reviewInterval = 250 * time.Millisecond
+	// A window starts from what its paths guarantee in idleTime, within these numbers of messages. A narrow mesh would not survive
+	// the largest from all drones at once.
+	idleTime, minIdleWindow, maxIdleWindow = 8 * time.Second, 6, 24
+	reviewInterval                         = 250 * time.Millisecond
 	// In a round trip, the window changes by pathGain times the error of the paths' load, and falls by at most maxDecrease.
 	// fastGain applies while they are congested, or have long been free.
 	pathGain, fastGain, maxDecrease = 0.6, 2, 0.4
@@ -34,7 +36,7 @@ const (
 	maxGuaranteedRoundTrip = 2 * time.Second
 	// They keep maxRadioShare of a congested radio, which a busy command post needs. The share falls to minRadioShare as their wait
 	// at the sender rises to backlogAge, because a backlog is late at either share, or as the drone's shed jobs rise to fullShedShare.
-	minRadioShare, maxRadioShare = 0.04, 0.125
+	minRadioShare, maxRadioShare = 0.03, 0.125
 	backlogAge, fullShedShare    = time.Second, 0.25
 	// On a shared mesh channel, up to maxContenderCount drones divide meshShare of it, and a message takes meanHopCount hops.
 	maxContenderCount, meshShare, meanHopCount = 60, 0.025, 4
@@ -59,11 +61,13 @@ type flowWindow struct {
 	congestedAt          [resourceCount]time.Duration
 	// costSeconds is the smoothed time that one message takes at the rate which each resource guarantees.
 	costSeconds [resourceCount]float64
-	pathLoad    float64 // smoothed
+	// The smoothed loads are separate, because the prompt receipts of the drone's own handhelds would hide a collapse of the mesh.
+	relayedLoad, linkedLoad float64
+	linkedAt                time.Duration // of the latest sample
 }
 
 func newFlowWindow(now time.Duration) flowWindow {
-	w := flowWindow{limit: idleWindow, nextAt: now}
+	w := flowWindow{limit: maxIdleWindow, nextAt: now}
 	for index := range w.congestedAt {
 		w.congestedAt[index], w.costSeconds[index] = now-time.Hour, 1.0/guaranteedPerSecond
 	}
@@ -74,8 +78,8 @@ func (w *flowWindow) getCalmTime(now time.Duration) time.Duration {
 	return now - max(w.congestedAt[resourceProcessor], w.congestedAt[resourceRadio], w.congestedAt[resourcePaths])
 }
 
-// getLimit returns the window, or what the guaranteed rate needs if that is more.
-func (w *flowWindow) getLimit(now time.Duration) float64 {
+// getGuaranteedLimit returns the window that the rate of the congested resources needs, or 0 if there are none.
+func (w *flowWindow) getGuaranteedLimit(now time.Duration) float64 {
 	var costSeconds float64
 	for index, congestedAt := range w.congestedAt {
 		if now-congestedAt < congestionMemory {
@@ -83,9 +87,22 @@ func (w *flowWindow) getLimit(now time.Duration) float64 {
 		}
 	}
 	if costSeconds == 0 {
+		return 0
+	}
+	return w.getCappedRoundTrip() / costSeconds
+}
+
+func (w *flowWindow) getCappedRoundTrip() (seconds float64) {
+	return min(max(w.roundTrip, mesh.TickInterval), maxGuaranteedRoundTrip).Seconds()
+}
+
+// getLimit returns the window. A guarantee raises it at once only to what the paths guarantee too, since a radio's rate may be far higher.
+func (w *flowWindow) getLimit(now time.Duration) float64 {
+	guaranteed := w.getGuaranteedLimit(now)
+	if guaranteed == 0 {
 		return max(w.limit, 1)
 	}
-	return max(w.limit, min(max(w.roundTrip, mesh.TickInterval), maxGuaranteedRoundTrip).Seconds()/costSeconds)
+	return max(w.limit, min(guaranteed, w.getCappedRoundTrip()/w.costSeconds[resourcePaths]))
 }
 
 // getDelay returns 0 if a message may start now, and mesh.Never if another must end first.
@@ -106,29 +123,44 @@ func (w *flowWindow) beginMessage(now time.Duration) {
 	}
 }
 
-// endMessage takes a message that has counted for elapsed. In a round trip, the window changes in proportion to the error of pathLoad.
+// endMessage takes a message that has counted for elapsed. In a round trip, the window changes in proportion to the error of getPathLoad.
 // It grows only while half of it is in use.
 func (w *flowWindow) endMessage(now, elapsed time.Duration) {
 	w.roundTrip = cmp.Or(w.roundTrip, elapsed)
 	w.roundTrip += (elapsed - w.roundTrip) / 16
 	gain := pathGain
-	if now-w.congestedAt[resourcePaths] > 2*congestionMemory || w.pathLoad > 1 {
+	if now-w.congestedAt[resourcePaths] > 2*congestionMemory || w.getPathLoad() > 1 {
 		gain = fastGain
 	}
 	calmTime := now - max(w.congestedAt[resourceProcessor], w.congestedAt[resourceRadio])
 	maxIncrease := min(2*max(w.roundTrip, mesh.TickInterval).Seconds()*calmTime.Seconds()/(growthTime.Seconds()*growthTime.Seconds()), 1)
-	if change := min(max(gain*(1-w.pathLoad), -maxDecrease), maxIncrease); change < 0 || 2*float64(w.peakCount) >= w.limit {
+	maxIncrease = max(maxIncrease, min(w.getGuaranteedLimit(now)-w.limit, 1))
+	if relativeSize := w.getIdleLimit() / maxIdleWindow; relativeSize < 1 { // a narrow mesh collapses before far receipts return
+		maxIncrease = min(maxIncrease, relativeSize*relativeSize)
+	}
+	if change := min(max(gain*(1-w.getPathLoad()), -maxDecrease), maxIncrease); change < 0 || 2*float64(w.peakCount) >= w.limit {
 		w.limit = max(w.limit+change, 0)
 	}
 	w.usedCount--
 }
 
 // recordPathLoad takes the mesh.Link.GetLoad of a path. One blocked link counts as little as a congested one.
-func (w *flowWindow) recordPathLoad(now time.Duration, load float64) {
+func (w *flowWindow) recordPathLoad(now time.Duration, load float64, isLinked bool) {
 	const maxLoad = 2
-	if w.pathLoad += (min(load, maxLoad) - w.pathLoad) / 8; w.pathLoad > 1 {
+	mean := &w.relayedLoad
+	if isLinked {
+		mean, w.linkedAt = &w.linkedLoad, now
+	}
+	if *mean += (min(load, maxLoad) - *mean) / 8; *mean > 1 {
 		w.congestedAt[resourcePaths] = now
 	}
+}
+
+func (w *flowWindow) getPathLoad() float64 { return max(w.relayedLoad, w.linkedLoad) }
+
+// getIdleLimit returns the size from which the window starts.
+func (w *flowWindow) getIdleLimit() float64 {
+	return min(max(idleTime.Seconds()/w.costSeconds[resourcePaths], minIdleWindow), maxIdleWindow)
 }
 
 // recordCost takes the time of a message at the rate that congested guarantees.
@@ -144,21 +176,40 @@ func (w *flowWindow) adaptLimit(now time.Duration, hasWaiting bool) (isCongested
 	peak, calmTime := float64(w.peakCount), w.getCalmTime(now)
 	switch {
 	case now-max(w.congestedAt[resourceProcessor], w.congestedAt[resourceRadio]) <= reviewInterval:
-		w.limit = min(w.limit, 1.25*peak+1) / 2
+		w.limit = max(min(w.limit, 1.25*peak+1)/2, min(w.limit, w.getGuaranteedLimit(now)))
 	case calmTime <= reviewInterval:
 		w.limit = min(w.limit, 1.25*peak+1)
 	case calmTime >= congestionMemory && !hasWaiting:
-		w.limit = max(min(w.limit, 4*peak), 0.85*w.limit, idleWindow)
+		w.limit = max(min(w.limit, 4*peak), 0.85*w.limit, w.getIdleLimit())
 	}
-	if w.usedCount == 0 { // no receipt will correct it
-		w.pathLoad *= 0.85
+	const loadDecay = 0.85 // while no receipt would correct a load
+	if w.usedCount == 0 {
+		w.relayedLoad *= loadDecay
+	}
+	if now-w.linkedAt > 2*reviewInterval+w.roundTrip {
+		w.linkedLoad *= loadDecay
 	}
 	w.limit, w.peakCount = w.getLimit(now), w.usedCount
 	return calmTime <= reviewInterval
 }
 
-func (c *Custodian) recordPathLoad(load float64) {
-	if c.flow.recordPathLoad(c.Clock.Now(), load); c.getPath().heldDelay > 0 {
+// sampleMeshLoad takes the median load of a contended mesh's links if that is congested, which receipts show only seconds later.
+func (c *Custodian) sampleMeshLoad() {
+	links := c.network.GetDroneLinks()
+	if c.getPath().heldDelay == 0 || len(links) == 0 {
+		return
+	}
+	loads := make([]float64, len(links))
+	for index := range links {
+		loads[index] = links[index].GetLoad()
+	}
+	if slices.Sort(loads); loads[len(loads)/2] > 1 {
+		c.recordPathLoad(loads[len(loads)/2], false)
+	}
+}
+
+func (c *Custodian) recordPathLoad(load float64, isLinked bool) {
+	if c.flow.recordPathLoad(c.Clock.Now(), load, isLinked); c.getPath().heldDelay > 0 {
 		c.meshCongestedAt = c.flow.congestedAt[resourcePaths]
 	}
 }
@@ -187,9 +238,6 @@ func (c *Custodian) sampleResources(s *pendingSubmission, senderLag time.Duratio
 			pathSeconds = max(pathSeconds, airSeconds*meanHopCount*float64(min(droneCount, maxContenderCount))/meshShare)
 		}
 		w.recordCost(resourcePaths, now, pathSeconds)
-		if sampled.Hold > 0 && sampled.GetLoad() > 1 { // the receipts would show that only seconds later
-			c.recordPathLoad(sampled.GetLoad())
-		}
 		if c.JobShedShare > 0 && isCongested(sampled) {
 			radioSeconds = max(radioSeconds, airSeconds)
 		}

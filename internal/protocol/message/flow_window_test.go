@@ -44,7 +44,7 @@ func TestCongestedResourceLeavesItsGuaranteedRateAtAnyRoundTrip(t *testing.T) {
 				sample := func() {
 					w.recordCost(congested, w.now, 1/rate)
 					if congested == resourcePaths {
-						w.recordPathLoad(w.now, 2)
+						w.recordPathLoad(w.now, 2, false)
 					} else {
 						w.congestedAt[congested] = w.now
 					}
@@ -68,14 +68,23 @@ func TestWindowGrowsGraduallyAfterALag(t *testing.T) {
 func TestWindowSettlesAtTheCapacityOfItsPaths(t *testing.T) {
 	const roundTrip, capacityCount = time.Second, 200.0
 	w := &backloggedWindow{flowWindow: newFlowWindow(0)}
-	sample := func() { w.recordPathLoad(w.now, float64(w.usedCount)/capacityCount) }
+	sample := func() { w.recordPathLoad(w.now, float64(w.usedCount)/capacityCount, false) }
 	w.measureRate(15*time.Second, roundTrip, sample)
 	require.InEpsilon(t, capacityCount, w.measureRate(time.Minute, roundTrip, sample), 0.15)
 }
 
+func TestCongestedRadioDoesNotOpenTheWindowToANarrowMesh(t *testing.T) {
+	w := newFlowWindow(0)
+	w.limit, w.roundTrip, w.costSeconds[resourcePaths] = minIdleWindow, time.Second, 1
+	w.recordCost(resourceRadio, 0, 0.002)
+	w.congestedAt[resourceRadio] = 0
+	w.adaptLimit(0, true)
+	require.LessOrEqual(t, w.getLimit(0), float64(minIdleWindow))
+}
+
 func TestOutdatedPathLoadCannotCloseTheWindow(t *testing.T) {
 	w := &backloggedWindow{flowWindow: newFlowWindow(0)}
-	w.pathLoad = 2
+	w.relayedLoad = 2
 	w.measureRate(time.Minute, time.Second, func() {})
 	require.Positive(t, w.measureRate(10*time.Second, time.Second, func() {}))
 }
@@ -104,10 +113,10 @@ func TestGuaranteedRateFollowsTheCongestedResource(t *testing.T) {
 		"no congestion":            {lag: maxLag, access: idle, meshLink: idle},
 		"lag":                      {lag: 10 * maxLag, access: idle, meshLink: idle, expectedRate: guaranteedPerSecond},
 		"busy senders":             {access: saturated, meshLink: idle, expectedRate: 312},
-		"backlog":                  {age: backlogAge, access: saturated, meshLink: idle, expectedRate: 100},
+		"backlog":                  {age: backlogAge, access: saturated, meshLink: idle, expectedRate: 75},
 		"radio without transfers":  {access: withoutTransfers, meshLink: idle},
 		"copy on a mesh link":      {access: idle, meshLink: saturated},
-		"the same while jobs shed": {access: idle, meshLink: saturated, shedShare: 1, expectedRate: 100},
+		"the same while jobs shed": {access: idle, meshLink: saturated, shedShare: 1, expectedRate: 75},
 	} {
 		c := newSwarm(t, 1, 1, 1).drones[0].Custodian
 		now := c.Clock.Now()
@@ -117,7 +126,7 @@ func TestGuaranteedRateFollowsTheCongestedResource(t *testing.T) {
 			require.Greater(t, c.flow.getCalmTime(now), congestionMemory, name)
 			continue
 		}
-		c.flow.limit, c.flow.roundTrip = 0, time.Second
-		require.InEpsilon(t, test.expectedRate, c.flow.getLimit(now), 0.01, name)
+		c.flow.roundTrip = time.Second
+		require.InEpsilon(t, test.expectedRate, c.flow.getGuaranteedLimit(now), 0.01, name)
 	}
 }

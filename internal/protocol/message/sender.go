@@ -46,7 +46,7 @@ func newSender(p *port, box *outbox, received *inbox) *sender {
 	s := &sender{port: p, outbox: box, inbox: received, receiptFloodAt: p.Clock.Now(), tails: map[streamKey]*link{}, logTails: map[string]*outgoing{}, buildNotice: buildNoNotice, buildLossNotice: buildNoNotice}
 	s.dispatcher = &dispatcher{port: p, isReachable: s.directory.isReachable, onProbe: s.queryCustodian, onProbeSkipped: s.queryDirectory, onRevoked: s.settleRevoked}
 	s.uplink.timer.Fire, s.uplink.refusedUntil, s.directory.nextAt = s.submitWaiting, p.Clock.Now(), p.Clock.Now()
-	s.uplink.senderCredit = senderCredit{credit: initialSenderCredit, waitedAt: p.Clock.Now() - congestionMemory}
+	s.uplink.senderCredit = senderCredit{credit: initialSenderCredit, waitedAt: p.Clock.Now() - time.Hour}
 	s.uplink.ordinary.window, s.uplink.urgent.window = newWindow(p), newWindow(p)
 	s.runs = runAnnouncer{port: p, store: box.store, answeredAt: mesh.Never}
 	s.buildRepeatBody, s.directAt = getOriginalBody, p.Clock.Now()

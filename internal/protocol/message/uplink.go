@@ -300,7 +300,9 @@ func (s *sender) failSubmission(m *outgoing, delay time.Duration) {
 	s.timers.ScheduleAfter(&m.submitTimer, delay)
 	s.blockSuccessors(m)
 	// Failures for lack of coverage say nothing about the drones, and congestion is no reason to add traffic.
-	isCongested := s.Clock.Now()-s.uplink.waitedAt < congestionMemory || s.getPath().heldDelay > 0 && m.failureCount == m.timeoutCount && m.timeoutCount <= contendedTimeoutCount
+	waitAge := s.Clock.Now() - s.uplink.waitedAt
+	isCongested := waitAge < congestionMemory || m.allowsPostponement && m.failureCount == m.timeoutCount && waitAge < 2*maxReportedWait ||
+		s.getPath().heldDelay > 0 && m.failureCount == m.timeoutCount && m.timeoutCount <= contendedTimeoutCount
 	if linkCount := len(s.network.GetDroneLinks()); linkCount > 0 && m.failureCount >= min(2, linkCount) && !isCongested {
 		s.deliverWithoutCustody(m)
 	}
