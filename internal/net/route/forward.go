@@ -17,9 +17,11 @@ const (
 	// A datagram that a broken link hands back may also have arrived, so a reroute is a retry. reroutesPerRetry
 	// of them cost one token of the node's retry budget, because most of such a queue has never been transmitted.
 	reroutesPerRetry = 4
-	// On a path that is longer than maxHeldDistance, a message waits for only a share of each link's hold, so that the sum of its
-	// waits does not grow with the path. See journal/narrow-mesh.md.
-	maxHeldDistance = 15 * hopDistance
+	// On a path that is longer than maxHeldDistance, a message waits for only a share of each link's hold, because its waits
+	// for the channel and for blocked links grow with the path. See journal/narrow-mesh.md and journal/two-channels.md.
+	maxHeldDistance = 19 * hopDistance
+	// detourHoldShare multiplies that share once the message has met a blocked link, whose detection may have taken a second.
+	detourHoldShare = 0.25
 )
 
 // query describes the datagram for which a next hop is selected.
@@ -218,10 +220,19 @@ func (f *forwarder) sendEnvelope(next *neighbor, e *envelope, class mesh.Class, 
 	}
 	isQueued := f.enqueueDatagram(next, class, f.header, e.body, isRedundant(next, e.protocol, class, e.body, pathDistance, now))
 	if f.neighbors.isShared && next.id.IsDrone() && class == mesh.ClassMessage {
-		passedDistance := f.directory.routes.getDistance(e.getFirstDrone())
-		next.link.ShortenHold(maxHeldDistance / float64(passedDistance+next.linkDistance+e.remaining))
+		pathLength := f.directory.routes.getDistance(e.getFirstDrone()) + next.linkDistance + e.remaining
+		next.link.ShortenHold(getHoldShare(pathLength, e.detourCount))
 	}
 	return isQueued
+}
+
+// getHoldShare returns the part of a link's hold for which a message waits on a path of pathDistance.
+func getHoldShare(pathDistance, detourCount int) float64 {
+	ratio := maxHeldDistance / float64(pathDistance)
+	if detourCount > 0 {
+		return ratio * ratio * detourHoldShare
+	}
+	return ratio * ratio
 }
 
 // raisePathLoad enters the load of the link to next into a payload of mesh.ProtocolDelivery.
