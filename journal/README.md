@@ -178,6 +178,8 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Which drones become neighbors on a shared channel](mesh-topology.md)
 - [Link state on a shared channel](mesh-link-state.md)
 - [Settings of the mesh radio](mesh-radio-settings.md)
+- [Scheduled airtime between drones](scheduled-airtime.md)
+- [Two channels for batches and copies](two-channels.md)
 - [The baseline on Wi-Fi](wifi-baseline.md)
 - [From one job a second to a hundred on Wi-Fi](wifi-capacity.md)
 - [Where the time goes](time-budget.md)

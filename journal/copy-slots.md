@@ -1,5 +1,7 @@
 # Second copies on a crowded channel
 
+The slots were [later removed](scheduled-airtime.md), and the choice of the radio [replaced](two-channels.md).
+
 **Problem.** With 150 drones and no messages, 60% of 300 jobs/s were on time. The third radio had 4.5 frames on the air at once, at only 53 Mbit/s, and 42% of its packets were retries. At 60 jobs/s it ran at 125 Mbit/s.
 
 A trace of its frames showed the loop. Under load, distant preambles are no longer decoded, so more drones send at once. Rate control then falls to 20 MHz, which puts all power on the primary channel and is 6 dB louder for everybody.
