@@ -27,6 +27,15 @@ MCS 4 and 5 for drones with a very near neighbor saved 9% of the third channel's
 In `wifi.yaml` at 160 jobs and 5,000 messages a second (seed 9401, 12 s, a drain of 5 s), the split raised the delivered messages from 77% to 96%, and lowered the jobs on time from 99.8% to 98.2%.
 At the whole load (14 s), the masks, windows and acknowledgements gave 92% of the messages and 94% of the jobs. A run of 20 s without them had 65% and 96%.
 
+The windows for bulk then trade jobs against messages. These are single runs of 20 s at 225 jobs and 3,750 messages a second, seed 9411:
+
+| Slots on the third radio; on the mesh radio | Jobs on time | Message p99, s |
+|---|---|---|
+| 255 to 1,023; the same | 98.2% | 3.1 |
+| 255 to 511; the same | 98.5% | 3.4 |
+| **255; 127 to 255** | 99.5% | 3.9 |
+| 127 to 255; 63 to 255 | 99.5% | 3.7 |
+
 ## What did not
 
 | Idea | Result |

@@ -24,13 +24,10 @@ const (
 	// From crowdedCount drones, the radio uses only the rates in crowdedRateMask. Rate control would otherwise choose
 	// rates at which a third of the frames are lost to other senders, and a retry costs more than a short frame's bytes.
 	crowdedCount, crowdedRateMask = 48, 0b1111
-	// weakLinksRateMask applies instead beside a third radio, which takes the strong links.
+	// weakLinksRateMask applies instead beside a third radio, which takes the strong links. The weak ones need wider windows too.
+	// See journal/two-channels.md.
 	weakLinksRateMask = 0b111
 )
-
-// From crowdedCount drones with a third radio, batches take weakLinksWindow on the mesh radio. Its bulk and all but the urgent frames of the
-// third radio take crowdedWindow. See journal/two-channels.md.
-var crowdedWindow, weakLinksWindow = radio.ContentionWindow{Min: 255, Max: 1023}, radio.ContentionWindow{Min: 511, Max: 1023}
 
 // meshRadio implements route.MeshRadio.
 type meshRadio struct {
@@ -90,7 +87,9 @@ func (r *meshRadio) getSettings(surroundings route.MeshSurroundings) radio.Setti
 	if surroundings.HeardCount >= crowdedCount {
 		mask &= crowdedRateMask
 		if r.third.isOn() {
-			mask, settings.Windows[radio.CategoryBestEffort], settings.Windows[radio.CategoryBackground] = weakLinksRateMask, weakLinksWindow, crowdedWindow
+			mask = weakLinksRateMask
+			settings.Windows[radio.CategoryBestEffort] = radio.ContentionWindow{Min: 511, Max: 1023}
+			settings.Windows[radio.CategoryBackground] = radio.ContentionWindow{Min: 127, Max: 255}
 		}
 	}
 	settings.RateMask = cmp.Or(t.RateMask, mask)

@@ -74,7 +74,8 @@ func (r *thirdRadio) getSettings(surroundings route.MeshSurroundings) radio.Sett
 		radio.CategoryBestEffort: {Min: 127, Max: 1023}, radio.CategoryBackground: {Min: 63, Max: 127},
 	}
 	if surroundings.HeardCount >= crowdedCount {
-		windows[radio.CategoryBestEffort], windows[radio.CategoryBackground] = crowdedWindow, crowdedWindow
+		windows[radio.CategoryBestEffort].Min = 255
+		windows[radio.CategoryBackground] = radio.ContentionWindow{Min: 255, Max: 255} // a doubled window would starve the copies of weak links
 	}
 	if slots := t.MinWindowSlots; slots != 0 {
 		windows[radio.CategoryBackground] = radio.ContentionWindow{Min: slots, Max: max(slots, maxWindowSlots)}
