@@ -84,7 +84,7 @@ The earlier [rate mask](access-power.md#what-did-not-help) failed because it had
 | No RTS; RTS for all frames | 19.7%; 5.8%, against 5.8% |
 | Half-size packets on weak links; a narrower window for them | 1.5%; 2.3%, against 1.5% |
 | The weakest handheld gets 4 dB | 2.4% against 1.1% |
-| No isolation term; the whole term | The free mesh has 99.0% against 97.3%, but `wifi-two-radio` with 500 messages/s 96.1% against 98.6%. Half of it stays |
+| No isolation term; the whole term | The free mesh has 99.0% against 97.3%, but `wifi-two-radio` with 500 messages/s 96.1% against 98.6%. Half of it stays; at 240 jobs/s that has 98.9% against 98.1% |
 
 A handheld whose upload crawls could change its drone. That was not built: the nearest drone of most such handhelds was their own, 0.8 to 1.2 km away.
 Neither was a smaller upload, since [its floor](quantized-upload.md#the-coder) is 4% below the present size.
@@ -101,8 +101,9 @@ Neither was a smaller upload, since [its floor](quantized-upload.md#the-coder) i
 | Limit | Measurement |
 |---|---|
 | The second copies | At 240 jobs and 4,000 messages a second (771f1c54, seed 9403, 30 s), 80 of 7,014 jobs were refused. Only 4 had a slow upload; the others waited for a copy, or for the throttle |
-| The access channels, just above 300 jobs/s | With the free mesh and the whole load, 99.4% were on time with seed 9401, and 99.5% with seed 9402. The benchmark finishes about 560 of 900 jobs a second within 700 ms |
-| Their roofline | `go run ./tools/capacity-bound -upload-kb 95 scenarios/wifi.yaml` gives 2,158 jobs/s on access without overhearing. It sets each frame's power and needs no acknowledgement, backoff or retry |
+| The access channels, just above 300 jobs/s | With the free mesh and the whole load, 771f1c54 had 99.8% on time and a p99 of 948 ms (seed 9403, 20 s). Earlier builds had 98.3 to 99.4% with seed 9401, whose drones leave a gap. The benchmark finishes about 560 of 900 jobs a second within 700 ms |
+| Inputs of 400 KB | `wifi-incompressible.yaml` had 90.8% on time (771f1c54, seed 9403, 20 s). Of 176 refusals, 23 were slow uploads; the others waited for a grant or a copy |
+| The access channels' roofline | `go run ./tools/capacity-bound -upload-kb 95 scenarios/wifi.yaml` gives 2,158 jobs/s on access without overhearing. It sets each frame's power and needs no acknowledgement, backoff or retry |
 
 The p99 is set by the few cells whose handhelds are all a kilometer from their drone. Those upload at 3 to 7 Mbit/s, so 600 jobs a second are out of reach with this design.
 

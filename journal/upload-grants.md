@@ -62,5 +62,11 @@ The backoff follows only the access channel.
 
 So braking later gains nothing: the copies that it admits lower the rates of the whole channel.
 
+One blocked link raised a drone's level as much as an overload, and its next jobs were refused for seconds. The applied level is now at most 1 above the neighbors' mean.
+At 240 jobs and 4,000 messages a second (seed 9403, 30 s), 99.40% were then on time instead of 98.86%.
+
+The old throttle had also widened the backoff. Without it, the test with 24 hidden senders and 6 drones on one channel finished 49 to 76 jobs (4 seeds), and at one commit 35. A window three times as wide gives 74 to 99 (6 seeds).
+Widening it only after another cell's upload gave 73 to 87, and needs another state.
+
 At first only late copies raised the level. In a surge as in `wifi-overload.yaml`, a third of the granted uploads then never ended. Counting a late upload once gave 37 jobs a second on time instead of 43, and 45% more messages.
 In the 15 s after that surge, only 57% of the jobs were on time. The mesh stays collapsed under the backlog of messages, which it also does without the surge of jobs.

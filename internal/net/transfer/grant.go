@@ -26,8 +26,9 @@ const (
 	senseInterval, senseWindow = 4 * time.Millisecond, 10 * time.Millisecond
 	// contentionWindow is the time constant of the average of the busy time that this drone's uploads do not explain.
 	contentionWindow = time.Second
-	// backoffUnit is the longest backoff on a channel of which others use half. It grows with their share.
-	backoffUnit = 20 * time.Millisecond
+	// backoffUnit is the longest backoff on a channel of which others use half. It grows with their share. Drones whose backoffs
+	// end within the round trip of a grant all start an upload, so it is several of those.
+	backoffUnit = 60 * time.Millisecond
 	// A backoff passes in real time up to maxIdleBusyShare, and then slower by the power busyExponent of the idle share.
 	maxIdleBusyShare, busyExponent = 0.4, 3
 

@@ -64,7 +64,7 @@ func TestBusyChannelPostponesATurn(t *testing.T) {
 	w.busyShare = 1
 	require.Equal(t, time.Second, w.waitForTurn(time.Second))
 	w.busyShare = 0
-	require.Less(t, w.waitForTurn(time.Second), 4*backoffUnit)
+	require.Less(t, w.waitForTurn(time.Second), 20*senseInterval)
 }
 
 func TestNextUploadBeginsShortlyBeforeThePreviousEnds(t *testing.T) {

@@ -29,6 +29,9 @@ const (
 	// It also does so once no job has come for maxStartGap, or a past fault would refuse jobs for a minute on a busy channel.
 	maxStartGap                                    = 3 * time.Second
 	busyRecovery, idleRecovery, maxIdleUtilization = 0.05, 0.7, 0.35
+	// maxLevelLead bounds by how much the applied level exceeds the neighbors' mean. One blocked link raises the level as much as
+	// an overload does, and refusing the drone's next jobs would relieve nothing.
+	maxLevelLead = 1
 	// The time constants with which the level approaches the mean of the neighbors'. Their statuses are old, and would hold
 	// back a common rise.
 	upwardMixingTime, downwardMixingTime = time.Second, 3 * time.Second
@@ -36,8 +39,9 @@ const (
 
 // throttle spaces the grants of a drone by the cost of their copies.
 type throttle struct {
-	level    float64       // the logarithm of the correction; zero without congestion
-	startGap time.Duration // since the latest start
+	level        float64       // the logarithm of the correction; zero without congestion
+	neighborMean float64       // of the levels of this drone and its neighbors
+	startGap     time.Duration // since the latest start
 
 	// The latest grant, and the drone and the airtime of its copy.
 	grantedAt, copyAirtime time.Duration
@@ -52,6 +56,7 @@ func (t *throttle) advance(elapsed time.Duration, neighborMean, utilization floa
 	if t.startGap += elapsed; utilization < maxIdleUtilization || t.startGap > maxStartGap {
 		recovery = idleRecovery
 	}
+	t.neighborMean = neighborMean
 	mixingTime := upwardMixingTime
 	if neighborMean < t.level {
 		mixingTime = downwardMixingTime
@@ -71,7 +76,7 @@ func (t *throttle) getGrantTime(network mesh.Network) time.Duration {
 // getInterval returns the present time between two grants, for the link that has carried the latest copy.
 func (t *throttle) getInterval(link *mesh.Link) time.Duration {
 	idleShare := max(link.GrantedBytesPerSecond, 1) / max(link.BytesPerSecond, 1)
-	factor := math.Pow(max(1, (1-maxFreeBusyShare)/idleShare), busyExponent) * math.Exp(t.level)
+	factor := math.Pow(max(1, (1-maxFreeBusyShare)/idleShare), busyExponent) * math.Exp(min(t.level, t.neighborMean+maxLevelLead))
 	return time.Duration(min(float64(t.copyAirtime)*factor, float64(maxGrantInterval)))
 }
 
