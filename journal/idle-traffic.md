@@ -55,3 +55,6 @@ The routes of 1,000 drones grew by only 90 drones a second, because each hop of 
 | Before | 12.5 s |
 | The lists of unreachable drones take only the flood links | 14.2 s |
 | **The same, and an urgent update ends the hold** | **6.4 s** |
+
+1,000 drones are still ready only after 16.5 s, against 22 s before and 4.9 s for 150. In the next 12 s each sends 4.7 KB/s of control traffic, against 2.6 KB/s at 150, and the channel is 39% busy, against 14%.
+The swarm makes only 15 new lists a second then, so the excess is probably the rest of the start's lists. That was not traced, and `large.yaml`'s load has not run on Wi-Fi.

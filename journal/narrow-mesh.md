@@ -49,7 +49,7 @@ because the fixed windows keep the radios' queues short, and the flow control to
 | 1.5 | 2.1 | 99% | 55% |
 | 1.5, with windows that double | 2.0 | 96% | 55% |
 
-At 1.5 the copies alone keep the signal high, and the messages get a third of what they need.
+At 1.5 the copies alone keep the signal high, and the messages get a third of what they need. At 20 jobs and 333 messages a second for 30 s, that seed has 99.7% on time, a message p99 of 3.2 s and an urgent p99 of 1.6 s.
 
 ## Wrong guess: that turns would remove the hidden senders
 
