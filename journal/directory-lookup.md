@@ -1,6 +1,6 @@
 # A directory by lookup, with news for the vicinity
 
-This replaces the gossip of [Finding a handheld](directory.md). [docs/directory.md](../docs/directory.md) describes the result.
+This replaces the gossip of [Finding a handheld](directory.md). [docs/directory.md](../docs/directory.md) describes the result. Registrations and news [have changed since](idle-traffic.md).
 
 **Problem.** Every drone repeated every handheld's record in its beacons. On a shared channel a broadcast byte takes 30 times the airtime of a unicast byte, so the beacons
 had to shrink, and 1,000 drones knew only 72% of the records after 13 s anyway. Handovers on Wi-Fi add about 25 changes a second at 150 drones.
