@@ -68,7 +68,7 @@ So no clock is used. The backoff remains for cells that share a channel closely:
 | Uploads do not count toward the messages' load | The crowd: messages delivered | 82, 79% | 100, 97% |
 
 The crowd is `wifi-small.yaml` with 400 of 740 handhelds in one building, 60 jobs and 870 messages a second, and a crash of the drone above it.
-[The grants' entry](upload-grants.md#an-interval-instead-of-a-backoff) has the new throttle. None of these changes needs a contention window that Linux refuses.
+[The grants' entry](upload-grants.md#an-interval-instead-of-a-backoff) has the new throttle. Linux refuses contention windows on 802.11s. With the default ones on access, the free mesh had 99.74% on time and a p99 of 984 ms, against 99.89% and 911 ms (seed 9403).
 
 The earlier [rate mask](access-power.md#what-did-not-help) failed because it had only a lower bound, and the driver still chose rates that half of the packets missed.
 
