@@ -3,7 +3,6 @@ package console
 import (
 	"fmt"
 	"math/rand/v2"
-	"net/http"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -136,8 +135,11 @@ func TestStoredPagesGiveTheAnswersOfALogInMemory(t *testing.T) {
 				require.NotEmpty(t, expected, query)
 				require.Equal(t, expected, encodeByID(t, stored.listIncidents(query)), query)
 			}
-			const clusterPath = "clusters?status=open&cell_m=1000"
-			require.Equal(t, resident.callEndpoint(http.MethodGet, clusterPath, "").Body.String(), stored.callEndpoint(http.MethodGet, clusterPath, "").Body.String())
+			var expected, actual struct{ Clusters []incident.Cluster }
+			resident.getJSON("clusters?status=open&cell_m=1000", &expected)
+			stored.getJSON("clusters?status=open&cell_m=1000", &actual)
+			require.NotEmpty(t, expected.Clusters)
+			require.ElementsMatch(t, expected.Clusters, actual.Clusters) // the local revisions order those of equal rank
 			require.Equal(t, resident.getMap().Totals, stored.getMap().Totals)
 		}
 	})
