@@ -5,6 +5,7 @@ package fold
 import (
 	"cmp"
 	"encoding/json"
+	"iter"
 	"slices"
 	"strings"
 
@@ -40,7 +41,7 @@ type folder struct {
 // Fold returns the incidents of records, which must have distinct IDs. The result is exact for each incident
 // whose events are all in records; for a finding, that includes the sightings nearby.
 func Fold(view Viewpoint, records []*event.Record) (incidents []*Incident) {
-	records = slices.SortedFunc(slices.Values(records), func(a, b *event.Record) int { return event.Compare(&a.Event, &b.Event) })
+	records = sortRecords(slices.Values(records))
 	f := newFolder(view, records)
 	var sightings []*event.Record
 	var topics ordered.Map[string, event.Kind]
@@ -72,6 +73,10 @@ func Fold(view Viewpoint, records []*event.Record) (incidents []*Incident) {
 		record.At = ProjectPosition(f.Roster.Origin, record.Position)
 	}
 	return incidents
+}
+
+func sortRecords(records iter.Seq[*event.Record]) []*event.Record {
+	return slices.SortedFunc(records, func(a, b *event.Record) int { return event.Compare(&a.Event, &b.Event) })
 }
 
 func newFolder(view Viewpoint, sorted []*event.Record) *folder {

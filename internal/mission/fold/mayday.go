@@ -239,37 +239,6 @@ func (f *folder) foldEmergency(maydays []*event.Record, cancellation *event.Reco
 	return record
 }
 
-// ApplyCancellations serves a stored incident that cannot be folded, because the records of its maydays are damaged.
-// It returns a cancelled copy if the incident is an active mayday and records has a cancellation for each of its roots, and otherwise nil.
-func (i *Incident) ApplyCancellations(records map[message.ID]*event.Record) *Incident {
-	if i.Kind != KindMayday || i.State != StateActive {
-		return nil
-	}
-	var cancellation *event.Record
-	for _, id := range event.ParseIDs(slices.Concat(i.RootIDs, i.MessageIDs)...) {
-		cancellation = nil
-		for _, candidate := range records {
-			isMatch := candidate.Cancels(&event.Event{ID: id, PersonID: i.PersonID}) && candidate.GetAddress() == i.Address
-			if isMatch && (cancellation == nil || event.Compare(&candidate.Event, &cancellation.Event) < 0) {
-				cancellation = candidate
-			}
-		}
-		if cancellation == nil {
-			break
-		}
-	}
-	if cancellation == nil {
-		return nil
-	}
-	cancelled := *i
-	cancelled.setCancelled(cancellation)
-	if i.Briefing != nil {
-		cancelled.Briefing = new(*i.Briefing)
-		cancelled.Briefing.EndState = StateCancelled
-	}
-	return &cancelled
-}
-
 func (i *Incident) setCancelled(cancellation *event.Record) {
 	i.State, i.EndedAt, i.Cursor = StateCancelled, cancellation.ReceivedAt, max(i.Cursor, cancellation.Cursor)
 }

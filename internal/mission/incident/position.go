@@ -39,7 +39,7 @@ type positionTracker struct {
 	// records holds the open maydays and messages that are from this handheld, or that have no position.
 	records map[string]*fold.Incident
 	sentAt  map[string]time.Time // of the latest position event, by address
-	// unfolded holds, by address, a sent position until an incident of that address changes. One whose root is damaged does not.
+	// unfolded holds, by address, a sent position until an incident of that address changes. An urgent message whose root is damaged does not.
 	unfolded map[string]*client.Position
 	// firstFixes stands in, by mayday ID, for the SenderStart of a mayday that was sent before its handheld had a fix.
 	firstFixes map[string]*client.Position

@@ -230,7 +230,11 @@ func isSameIncident(previous, current *fold.Incident) bool {
 // listChanges returns the current incidents that differ from the stored ones, and the stored ones that no longer exist.
 func (r *refold) listChanges() (changed, removed []*fold.Incident) {
 	isCurrent := map[string]bool{}
-	for _, record := range r.current {
+	current := r.current
+	for _, damaged := range fold.FoldDamaged(r.viewpoint, r.events, slices.Collect(maps.Values(r.previous))) {
+		current = append(slices.DeleteFunc(slices.Clone(current), damaged.Supersedes), damaged)
+	}
+	for _, record := range current {
 		previous := r.previous[record.ID]
 		r.keepReportedPosition(record, previous)
 		if isCurrent[record.ID] = true; previous == nil || !isSameIncident(previous, record) {
@@ -238,15 +242,11 @@ func (r *refold) listChanges() (changed, removed []*fold.Incident) {
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(r.previous)) {
-		// The incident of a damaged event stays until a peer has supplied that event again. Only a cancellation changes it.
+		// The incident of a damaged event stays until a peer has supplied that event again.
 		record := r.previous[id]
 		hasRoot := slices.ContainsFunc(event.ParseIDs(record.MessageIDs...), func(root message.ID) bool { return r.events[root] != nil })
 		if !isCurrent[id] && (hasRoot || record.Kind == fold.KindReference) {
 			removed = append(removed, record)
-		} else if !isCurrent[id] {
-			if cancelled := record.ApplyCancellations(r.events); cancelled != nil {
-				changed = append(changed, cancelled)
-			}
 		}
 	}
 	return changed, removed

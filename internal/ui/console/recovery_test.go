@@ -18,7 +18,6 @@ import (
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/store"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 )
 
 // deliverSent gives recipient each message of sender that is addressed to it and that it lacks.
@@ -298,7 +297,66 @@ func TestOtherPersonsCancellationEndsNoDamagedMayday(t *testing.T) {
 	})
 }
 
-func TestKnownIssueDamagedMaydayLeavesItsIncident(t *testing.T) {
-	knownissue.Expect(t, "an incident with an intact mayday is derived without its damaged ones until a peer supplies them")
-	runMission(t, func(m *mission) { require.Len(m.t, m.overtakeCancellation(1).listIncidents("status=open"), 1) })
+func TestEarlierCancellationEndsOnlyTheIntactMayday(t *testing.T) {
+	runMission(t, func(m *mission) {
+		post := m.overtakeCancellation(1)
+		expected := []string{"mayday h1 active new second", "mayday h1 cancelled new first"}
+		require.Len(m.t, post.listIncidents("status=open"), 1)
+		require.ElementsMatch(m.t, expected, summarizeIncidents(post.listIncidents("")))
+		m.restart(post)
+		require.ElementsMatch(m.t, expected, summarizeIncidents(post.listIncidents("")))
+		m.deliverAll()
+		require.ElementsMatch(m.t, expected, summarizeIncidents(post.listIncidents("")))
+	})
+}
+
+// splitDamagedMayday lets a third mayday change an incident of two, of which the post has lost the one at damagedIndex.
+func (m *mission) splitDamagedMayday(damagedIndex int) (post *commandPost, ids []string) {
+	post, sender := m.nodes[0], m.nodes[1]
+	ids = []string{m.send(sender, "", client.Mayday{Text: "first"}, allHands), m.send(sender, "", client.Mayday{Text: "second"}, allHands)}
+	m.deliverAll()
+	post.damageEvents(ids[damagedIndex])
+	ids = append(ids, m.send(sender, "", client.Mayday{Text: "third"}, allHands))
+	m.deliverLatest(sender, post)
+	var shownIDs [][]string
+	for _, record := range post.listIncidents("status=open") {
+		shownIDs = append(shownIDs, record.MessageIDs)
+	}
+	require.ElementsMatch(m.t, [][]string{{ids[damagedIndex]}, {ids[1-damagedIndex], ids[2]}}, shownIDs)
+	return post, ids
+}
+
+func TestDamagedMaydayRejoinsItsIncident(t *testing.T) {
+	for damagedIndex := range 2 {
+		t.Run(fmt.Sprint("index ", damagedIndex), func(t *testing.T) {
+			runMission(t, func(m *mission) {
+				post, ids := m.splitDamagedMayday(damagedIndex)
+				m.deliverAll()
+				records := post.listIncidents("")
+				require.Len(m.t, records, 1)
+				require.Equal(m.t, ids, records[0].MessageIDs)
+			})
+		})
+	}
+}
+
+func TestCancellationEndsIntactAndDamagedMaydays(t *testing.T) {
+	runMission(t, func(m *mission) {
+		post, _ := m.splitDamagedMayday(1)
+		m.send(m.nodes[1], "", client.Mayday{Cancel: true}, allHands)
+		m.deliverLatest(m.nodes[1], post)
+		m.requireNothingOpen(post)
+	})
+}
+
+func TestPostAssignsAndClosesADamagedMayday(t *testing.T) {
+	runMission(t, func(m *mission) {
+		post, ids := m.splitDamagedMayday(1)
+		m.respond(post, ids[1], client.ResponseAssigned, "h3")
+		require.Contains(m.t, summarizeIncidents(post.listIncidents("")), "mayday h1 active assigned h3 second")
+		m.respond(post, ids[1], client.ResponseClosed, "")
+		records := post.listIncidents("status=open")
+		require.Len(m.t, records, 1)
+		require.Equal(m.t, []string{ids[0], ids[2]}, records[0].MessageIDs)
+	})
 }
