@@ -108,6 +108,11 @@ func (b *broadcaster) BroadcastToCell(protocol mesh.Protocol, payload []byte) bo
 	return packet != nil
 }
 
+// IsInCell reports whether the handheld id has a link of its own to this drone. A relayed one hears none of its broadcasts.
+func (b *broadcaster) IsInCell(id mesh.NodeID) bool {
+	return b.forwarder.neighbors.layer.GetNeighbor(id) != nil
+}
+
 // sealPacket returns nil unless this is a drone on a shared channel and payload fits into one packet.
 func (b *broadcaster) sealPacket(protocol mesh.Protocol, payload []byte, isLocal bool) []byte {
 	if b.drone == nil || !b.forwarder.neighbors.isShared {

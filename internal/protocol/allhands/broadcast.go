@@ -25,6 +25,8 @@ type Broadcaster interface {
 	Broadcast(protocol mesh.Protocol, payload []byte) bool
 	// BroadcastToCell is Broadcast for only this drone's handhelds, and less reliable.
 	BroadcastToCell(protocol mesh.Protocol, payload []byte) bool
+	// IsInCell reports whether the client id can hear this drone's broadcasts.
+	IsInCell(id mesh.NodeID) bool
 	// GetFloodBytesPerSecond returns the rate of the budget, or 0 if the channel is not shared.
 	GetFloodBytesPerSecond() float64
 	// IsFloodLink reports whether the link to the drone id belongs to a sparse set that connects all drones.

@@ -14,6 +14,9 @@ import (
 
 const testFloodBytesPerSecond = 20_000
 
+// relayedHandheld exists only in a line of over 18 handhelds.
+var relayedHandheld = h(18)
+
 // lineBroadcaster passes a broadcast at once to the nodes of a line for which isReached holds.
 type lineBroadcaster struct {
 	swarm     *swarm
@@ -39,6 +42,8 @@ func (b lineBroadcaster) Broadcast(_ mesh.Protocol, payload []byte) bool {
 }
 
 func (lineBroadcaster) BroadcastToCell(mesh.Protocol, []byte) bool { return false }
+
+func (lineBroadcaster) IsInCell(id mesh.NodeID) bool { return id != relayedHandheld }
 
 func (lineBroadcaster) GetFloodBytesPerSecond() float64 { return testFloodBytesPerSecond }
 
@@ -127,4 +132,14 @@ func TestBurstOfEntriesStaysWithinTheBudget(t *testing.T) {
 		})
 		require.Less(t, urgentBytes, maxBudgetBytes/4, name)
 	}
+}
+
+func TestRelayedHandheldGetsABroadcastEntryInAUnicastAtOnce(t *testing.T) {
+	s := newLine(t, 2, relayedHandheld.Index()+1, 0)
+	for _, drone := range s.drones {
+		drone.broadcaster = lineBroadcaster{s, drone.environment.Self, func(id mesh.NodeID) bool { return id != relayedHandheld }}
+	}
+	sent := s.publishEntry(1, PriorityMayday, 200, false)
+	s.waitUntil(100*time.Millisecond, "the handheld has it", func() bool { return s.handhelds[relayedHandheld.Index()].hasReceived(sent.ID) })
+	require.Equal(t, uint64(1), s.sumCounter("all_hands_deliveries"))
 }

@@ -53,7 +53,7 @@ func (l *Log) updateClients() {
 func (l *Log) pushToClients(e *entry, isBroadcast bool) {
 	for id, current := range l.clients.All() {
 		if e.pending.Has(id) {
-			if !isBroadcast {
+			if !isBroadcast || l.broadcaster == nil || !l.broadcaster.IsInCell(id) {
 				l.queueEntry(id, e, 0)
 			}
 			if len(current.remaining) == 0 {
