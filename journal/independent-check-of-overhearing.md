@@ -21,5 +21,9 @@ A model that wrote none of these mechanisms tried to make them lose data or answ
 | `simulate --wifi --seed 720000 --seeds 200` | 457c137f | 0 |
 | `simulate --wifi --seed 740000 --seeds 400` | 6920d9ce | 5, by delays on a saturated mesh: 740040, 740192, 740200, 740256 and 740288 |
 | `simulate --wifi --seed 760000 --seeds 300` | 69abd40a | 1, by a late third copy: 760072 |
+| `simulate --wifi --seed 770000 --seeds 200` | 9a06b2ac | 1, by a job copy that circulates after its handheld lost its disk: 770072 |
+| `simulate --wifi --seed 780000 --seeds 300` | 1d2f35a4 | 1, by a backlog with Europe's channels: 780216 |
+
+The budget for all-hands traffic costs a small swarm some latency. With 12 drones and 15 maydays a second for 10 s, the p99 of urgent messages was 0.4 s on 9a06b2ac and 1.3 s on 1d2f35a4, in one simulation each.
 
 **Not tried:** real power cuts, the Wi-Fi driver on `mac80211_hwsim`, and the ARM kernels.
