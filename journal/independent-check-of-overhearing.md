@@ -23,6 +23,8 @@ A model that wrote none of these mechanisms tried to make them lose data or answ
 | `simulate --wifi --seed 760000 --seeds 300` | 69abd40a | 1, by a late third copy: 760072 |
 | `simulate --wifi --seed 770000 --seeds 200` | 9a06b2ac | 1, by a job copy that circulates after its handheld lost its disk: 770072 |
 | `simulate --wifi --seed 780000 --seeds 300` | 1d2f35a4 | 1, by a backlog with Europe's channels: 780216 |
+| `simulate --wifi --seed 790000 --seeds 300` | 180bbc60 | 2, with Europe's channels: 790176 by a backlog, and 790200 by slow receipts after bursts of all-hands messages |
+| `simulate --seed 800000 --seeds 150` | 58aab6d0 | 0 |
 
 The budget for all-hands traffic costs a small swarm some latency. With 12 drones and 15 maydays a second for 10 s, the p99 of urgent messages was 0.4 s on 9a06b2ac and 1.3 s on 1d2f35a4, in one simulation each.
 
