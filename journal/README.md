@@ -181,7 +181,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Scheduled airtime between drones](scheduled-airtime.md)
 - [Two channels for batches and copies](two-channels.md)
 - [The baseline on Wi-Fi](wifi-baseline.md)
-- [From one job a second to a hundred on Wi-Fi](wifi-capacity.md)
+- [From one job a second to two hundred on Wi-Fi](wifi-capacity.md)
 - [Where the time goes](time-budget.md)
 - [Field mode runs Linux's Wi-Fi](field-radios.md)
 - [`wifi.yaml` on real processes](wifi-on-many-machines.md)
@@ -302,6 +302,8 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [`submit --watch` never finished a partly scanned video](bugs/bug-new-abandoned-partial-video.md)
 - [Unicasts to absent handhelds delay the storage of later messages](bugs/bug-new-absent-handhelds-delay-storage.md)
 - [Absent recipients used up the limits of everybody](bugs/bug-new-absent-recipients-exhaust-limits.md)
+- [A late carrier caused a duplicate without a flag](bugs/bug-new-late-carrier.md)
+- [A rolled-back handheld refused a finished job while it scanned the channels](bugs/bug-new-refusal-during-channel-scan.md)
 - [A text to an absent team delayed the sender's own deliveries](bugs/bug-new-absent-team-takes-backup-probes.md)
 - [Two documents disagreed on an admitted job after a restart](bugs/bug-new-admitted-job-refused-after-restart.md)
 - [An all-hands mayday misses a ferry when thousands of handhelds are absent](bugs/bug-new-all-hands-mayday-misses-ferry.md)

@@ -1,7 +1,7 @@
 # Where the time goes
 
 The main job is a rescuer's scan on `wifi.yaml`: 150 drones, 2,500 handhelds, 300 jobs and 5,000 messages a second. The figures are the report's `stages`, `ended`, `tail` and `channel` lines, which
-[the manual](../docs/testbed.md) defines. Each table is from one run of 30 s on [real processes](wifi-on-many-machines.md).
+[the manual](../docs/testbed.md) defines. Each column is from one run on [real processes](wifi-on-many-machines.md).
 
 ## The limit
 
@@ -16,9 +16,9 @@ The main job is a rescuer's scan on `wifi.yaml`: 150 drones, 2,500 handhelds, 30
 
 The limit of the rate is 750 jobs/s for the processors, and [1,065 for the air](../docs/wifi.md#the-roofline) with its messages, or 1,659 with overhearing.
 
-## At eba6f1dd: before scheduled airtime
+## At eba6f1dd: before overhearing and flow control
 
-Seed 9402. Stage times cover the jobs that succeeded, in ms.
+Seed 9402, 30 s. Stage times cover the jobs that succeeded, in ms.
 
 | | A third of the load | The whole load |
 |---|---|---|
@@ -44,3 +44,42 @@ Seed 9402. Stage times cover the jobs that succeeded, in ms.
 
 **The machines wait for each other.** No job was late for a fault or a slow machine. A radio sends for 2 to 4% of the time and waits for 70%, and a third of what it sends collides. Grants wait because the
 copies' channel is busy. So the work goes into coordination: turns on the wide channels, a standby that overhears, and fewer small frames.
+
+## At 58aab6d0: with overhearing and flow control
+
+Seed 9601. The first run lasted 60 s. The emulator lagged by 28 and 64 ms at p99, which adds to the grant and the upload.
+
+| | Two thirds of the load | The whole load |
+|---|---|---|
+| Jobs on time; a second | 99.6%; 198 | 97.0%; 290, a sixth of the air's limit with overhearing |
+| Latency p50, p99; against the limit on one drone | 345, 1,145; 1.5 and 4.9 times | 443, none: 3% were refused |
+| Ended p50 / p90 / p99 / last: prepared and granted | 65 / 171 / 442 / 1,171 | 75 / 286 / 958 / 1,314 |
+| Uploaded | 133 / 286 / 627 / 1,431 | 151 / 422 / 1,058 / 1,425 |
+| Scanned | 326 / 559 / 900 / 1,630 | 394 / 740 / 1,329 / 1,761 |
+| And on two drones | 331 / 577 / 974 / 1,630 | 413 / 799 / 1,402 / 1,761 |
+| Result synced at the handheld | 344 / 606 / 1,042 / 2,251 | 434 / 843 / 1,428 / 1,795 |
+| The drones' mean latency: half of them, 90%, the last | 383, 474, 519 | 459, 659, 998 |
+| The fastest 90% of the jobs: preparing and waiting for a grant | 80 (22%) | 102 (23%) |
+| Sending | 78 (21%) | 100 (22%) |
+| Waiting for a processor | 39 (11%) | 73 (16%) |
+| Computing | 162 (45%) | 165 (37%) |
+| On the handheld's disk | 5 (1%) | 5 (1%) |
+| A drone scans, of which half is verification in idle time | 53% of the time | 75% |
+| Its mesh radio sends; waits for others' frames | 0.8%; 45% | 1.1%; 51% |
+| Its third radio | 1.6%; 38% | 2.6%; 46% |
+| Collided frames on the mesh; the third channel | 20%; 23% | 29%; 28% |
+| Why the last were last | 47 were refused. Of the slowest 119 others, 44 waited for a grant, 33 for a processor and 26 for the second copy | 191 were refused as overloaded and 80 for a slow upload. Of the slowest 88 others, 63 waited for a grant and 14 for the second copy |
+| Messages | All delivered; p99 6.0 s | All delivered; p99 36 s |
+
+## What stands in the way
+
+The typical job is within twice its limit. The p99 and the rate are not, and both for one reason: **the two wide channels carry about 210 Mbit/s, and the whole load needs about 235** ([measured here](scheduled-airtime.md)).
+The jobs that come last wait for grants, which drones with a slow second copy withhold. With the interference between drones switched off, [99.9% of the whole load is on time](access-airtime.md) with a p99 of 0.91 s.
+
+| Lever | Evidence | State |
+|---|---|---|
+| Turns on the wide channels, which the first table suggested | They only equalled carrier sense, even with ideal nodes | A wrong guess. Removed |
+| Rate control falls back to 20 MHz, where a link is four times as loud | Forbidding that in a copy of the model cut the mesh's p99 from 8.9 to 2.5 s | A rate mask of nl80211 cannot exclude a width |
+| More overhearing | 40% of the uploads are overheard. [Forwarding 57% instead of 67%](overhearing.md) carried no more, because the late copies are those of isolated drones | Open |
+| A smaller upload | [The floor is about 4% lower](quantized-upload.md#the-coder) | Nothing left |
+| No second copy for a job whose result is ready as soon | It would remove an estimated 90% of the copies | Not built: P1 requires both drones to sync the input |

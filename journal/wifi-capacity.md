@@ -1,4 +1,4 @@
-# From one job a second to a hundred on Wi-Fi
+# From one job a second to two hundred on Wi-Fi
 
 **Problem.** At [the baseline](wifi-baseline.md), 150 drones missed deadlines at any load. The target is 300 jobs and 5,000 messages a second. [The manual](../docs/wifi.md#what-the-protocol-carries) has the present figures.
 
@@ -23,7 +23,7 @@ Their own entries have the gains of single changes, measured on reduced swarms.
 | 9312 | 0.19% | 100% | 682 ms | 629 ms | 351 ms | 6.1 |
 | 9313 | 0.14% | 99.93% | 769 ms | 550 ms | 1,913 ms | 5.7 |
 
-## What limits it
+## What limited it at d71f26b3
 
 | Limit | Measured | Reference |
 |---|---|---|
@@ -45,3 +45,17 @@ Their own entries have the gains of single changes, measured on reduced swarms.
 
 `peak.yaml` on real processes, alternately with f8f3d34d (25 s, seeds 9201 to 9203, at d14bf5ec), used 0.114 to 0.116 cores for each drone instead of 0.094 to 0.105. That includes the verification of scans.
 The host was starved in five of the six runs, with an emulator lag p99 of 33 to 68 ms, so their latencies say nothing. On time were 83, 96 and 88% of the jobs, against 85, 99.96 and 90%.
+
+## From a hundred jobs a second to two hundred
+
+[The time budget](time-budget.md) has the whole swarm before and after, and what limits it now. These are runs of `wifi.yaml` at its whole load, with seed 9402, 30 s and a drain of 5 s.
+
+| Commit | Added | Jobs on time | Messages delivered | Mayday at all hands, p99 |
+|---|---|---|---|---|
+| eba6f1dd | | 70% | 15% | 2.0 s |
+| Near c91e3d12 | [Lean deliveries](lean-deliveries.md), [less idle traffic](idle-traffic.md), [rate masks on access](access-airtime.md) | 80% | 19% | 2.0 s |
+| 2c9a3268 | Pairs that [overhear](overhearing.md), strong links on the third radio, [broadcast maydays](mayday-broadcast.md) | 73% | 29% | 0.17 s |
+| Near ebd1da5e | [Flow control](flow-control.md), grants by the copies' airtime, visits to a near drone's channel | 92% | 51% | 0.12 s |
+
+Savings alone hardly moved the whole load, because the channels collapsed beyond their capacity whatever it was. Only the two controls turned them into goodput. `net`, `protocol` and `store` grew from 49,099 to 54,778 lines,
+which include the links between handhelds and the scans on several cores.

@@ -14,3 +14,15 @@ and the 13 channels of the air need about one core each on top. The simulator al
 | On real processes | 71.7% | 762 ms, none | 18% | 2,884 ms | 76%; 40% | 43 ms, above the limit of 20 |
 
 The simulator predicts the real processes within a few percent, so it remains the instrument for design. At the whole load both report P5, and P3 for the messages that still waited when the short drain ended.
+
+The second runs used 27 machines with 164 cores: four for each channel, and 14 machines for the nodes. Their drains were 30 and 60 s.
+
+| At 58aab6d0, seed 9601 | Jobs on time | Job p50, p99 | Messages delivered; p99 | Urgent p99 | Emulator lag p99 |
+|---|---|---|---|---|---|
+| Two thirds of the load for 60 s, simulated | 99.95% | 300, 882 ms | All; 2.3 s | 582 ms | |
+| On real processes | 99.61% | 345, 1,145 ms | All; 6.0 s | 768 ms | 28 ms |
+| The whole load for 30 s, simulated | 96.3% | 393 ms, none | All; 41 s | 570 ms | |
+| On real processes | 97.0% | 443 ms, none | All; 36 s | 1,744 ms | 64 ms |
+
+Neither lost a message or gave a wrong result, and both runs of the whole load broke P5. **Near the capacity, real processes are worse than the simulator**: the messages' p99 is twice its limit. The lag is above the testbed's limit in both runs,
+and a fourth core for each channel did not lower it. Whether the lag or the processes cause that gap is not known.

@@ -61,7 +61,8 @@ test("names a team's members before an assignment, and gives a finding its new s
   await expectText(post.locator("#details"), `would get the whole text: ${contacts.filter((contact) => contact.team === team).map(({ callsign }) => callsign).join(", ")}`);
   await pressButton(post, "Review findings");
   await waitUntil("the finding is confirmed", async () => {
-    await pressButton(post.locator("#tiles"), /^Person/); // a tile that has just appeared takes no verdict
+    // A tile that has just appeared takes no verdict, and one that has taken it disappears before the API shows the verdict.
+    await post.locator("#tiles").getByRole("button", { name: /^Person/ }).first().click({ timeout: 5000 }).catch(() => {});
     return (await swarm.awaitIncident("kind=survivor")).verdict === "person";
   });
   await pressButton(post, "Undo");
