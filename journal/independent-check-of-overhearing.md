@@ -7,7 +7,7 @@ A model that wrote none of these mechanisms tried to make them lose data or answ
 | A rolled-back handheld [refused a finished job](bugs/bug-new-refusal-during-channel-scan.md) on Wi-Fi | Fixed |
 | An outcome that a restarted handheld decided itself never had `late` | Fixed |
 | A late carrier gave a recipient with a lost disk a duplicate without a flag | Fixed. The field trial `stale_carrier` covers it |
-| With several decoder threads, 3 of 15 damaged HEVC clips gave other results in each scan | Fixed: only H.264 and MPEG-4 use threads |
+| With several decoder threads, 3 of 15 damaged HEVC clips gave other results in each scan | Fixed: every clip is decoded on one thread again |
 | After an upgrade from format 3, a later member got a second copy of a mayday | Fixed. A [restored assertion](test-changes.md#assertions-that-the-earlier-redesigns-dropped) found it |
 | A mayday with a damaged record stayed open after its cancellation | Fixed: the cancellation ends the stored incident |
 | An incident was derived without its damaged maydays, so a late, earlier cancellation of the intact ones hid a live mayday | Fixed: `fold.FoldDamaged` keeps the live damaged ones as an incident of their own until their records are back. Two options were rejected without a trial: an unchanged stored incident would hide a further mayday, and a placeholder in the ordinary fold lacks the clock and the scopes, which decide the order and the readers |

@@ -31,7 +31,7 @@ With 5,000 files, which took 81 s, the post had all 4,334 reports about 40 s lat
 The handheld decoded an image separately for its upload, its preview and its report. With one decoding, its processor time fell from 39–43 to 33 ms per image, on the same loaded host. The target of 12 ms was missed.
 The profile then had classification at 5.3 ms, decoding at 4.0, the preview at 3.8, the frame's preparation at 3.7, the event loop at 2.4, and quantization at 1.8. The crops took 5.4 ms, and have since become 2.7 times as fast in their benchmark.
 
-An intact clip is decoded on up to four threads: one minute of H.264 took 6.6 to 7.6 s instead of 9.6 to 10.1 s, at a load of 85. The first version included HEVC, which [was wrong](bugs/bug-new-damaged-video-repeats-reports.md).
+An intact clip was decoded on up to four threads, until that was removed: one minute of H.264 took 6.6 to 7.6 s instead of 9.6 to 10.1 s, at a load of 85. It [was wrong for HEVC, and then for MPEG-4](bugs/bug-new-damaged-video-repeats-reports.md).
 
 ## Parallelism
 

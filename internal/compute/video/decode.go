@@ -51,16 +51,14 @@ type sample struct {
 	trackCount int
 }
 
-// runDecoder is decodeSamples with one run of ffmpeg. With a threadCount above 1, it fails at the first sign of damage.
-func runDecoder(ctx context.Context, source string, hasCounts bool, threadCount int, visit func(sample)) error {
+// decodeSamples calls visit with the samples of source. A picture is valid until the next call has returned. The
+// error is not nil if ffmpeg failed, or reported an error after the last sample.
+func decodeSamples(ctx context.Context, source string, hasCounts bool, visit func(sample)) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	filter, pixelFormat, logLevel := timestampFilter, "yuvj420p", "info" // only this level lists a stream's tracks, and each concealment
+	filter, pixelFormat, logLevel := timestampFilter, "yuvj420p", "info" // only this level lists a stream's tracks
 	if !IsStream(source) {
-		filter = fmt.Sprintf(clipFilter, sampleInterval.Seconds()) + filter
-	}
-	if !IsStream(source) && threadCount == 1 {
-		logLevel = "warning"
+		filter, logLevel = fmt.Sprintf(clipFilter, sampleInterval.Seconds())+filter, "warning"
 	}
 	if hasCounts {
 		pixelFormat = "gray16le"
@@ -69,7 +67,7 @@ func runDecoder(ctx context.Context, source string, hasCounts bool, threadCount 
 	if IsStream(source) && !IsRTSP(source) {
 		input = downloadSource
 	}
-	command, release, err := newThreadedCommand(ctx, "ffmpeg", input, threadCount, "-loglevel", "repeat+level+"+logLevel, "-map", "0:V:0", "-filter_threads", "1", "-vf", filter,
+	command, release, err := newCommand(ctx, "ffmpeg", input, "-loglevel", "repeat+level+"+logLevel, "-map", "0:V:0", "-filter_threads", "1", "-vf", filter,
 		"-fps_mode", "passthrough", "-pix_fmt", pixelFormat, "-strict", "unofficial", "-flush_packets", "1", "-f", "yuv4mpegpipe", "pipe:1")
 	if err != nil {
 		return err
@@ -98,24 +96,16 @@ func runDecoder(ctx context.Context, source string, hasCounts bool, threadCount 
 	announced, lastMessage := make(chan sample, 1024), ""
 	go func() {
 		defer close(announced)
-		if threadCount == 1 {
-			lastMessage = readLog(log, announced)
-		} else if !readCleanLog(log, announced) {
-			cancel(errPossibleDamage)
-		}
+		lastMessage = readLog(log, announced)
 	}()
-	readErr := readPictures(bufio.NewReader(pictures), hasCounts, func(picture *image.YCbCr, isClipped bool) (shouldContinue bool) {
+	readErr := readPictures(bufio.NewReader(pictures), hasCounts, func(picture *image.YCbCr, isClipped bool) {
 		watchdog.Reset(streamTimeout)
-		next, isAnnounced := <-announced
-		if !isAnnounced && threadCount > 1 {
-			return false
-		}
+		next := <-announced
 		if next.isRescaled && IsStream(source) { // a new connection has the new size
 			cancel(errors.New(reasonRescaled))
 		}
 		next.picture, next.isClipped, next.lag = picture, isClipped, time.Duration(stream.lag.Load())
 		visit(next)
-		return true
 	})
 	_ = pictures.Close() // after a read error, this ends ffmpeg
 	for range announced {
@@ -168,7 +158,7 @@ func readLog(log io.Reader, announced chan<- sample) (message string) {
 }
 
 // readPictures parses YUV4MPEG2 with 4:2:0 subsampling, or else with 16-bit counts, into two alternating buffers.
-func readPictures(reader *bufio.Reader, hasCounts bool, visit func(picture *image.YCbCr, isClipped bool) (shouldContinue bool)) error {
+func readPictures(reader *bufio.Reader, hasCounts bool, visit func(picture *image.YCbCr, isClipped bool)) error {
 	header, err := reader.ReadString('\n')
 	if err != nil {
 		return errors.New("the video has no frame")
@@ -191,9 +181,7 @@ func readPictures(reader *bufio.Reader, hasCounts bool, visit func(picture *imag
 		if err != nil {
 			return err
 		}
-		if !visit(picture, isClipped) {
-			return io.ErrUnexpectedEOF
-		}
+		visit(picture, isClipped)
 	}
 }
 

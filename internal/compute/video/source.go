@@ -24,6 +24,8 @@ import (
 const (
 	// streamTimeout is how long a stream may deliver no frame.
 	streamTimeout = 15 * time.Second
+	// Several decoder threads conceal damage differently in each run, and a frame's idempotency key depends on its pixels.
+	clipThreadCount = 1
 	// maxAllocationBytes bounds the tables whose sizes a file's header states.
 	maxAllocationBytes = 256 << 20
 	// launchScript runs a program at niceness $0, and on Linux as the OOM killer's first choice.
@@ -80,8 +82,7 @@ func ValidateStream(source string) error {
 	return nil
 }
 
-// listInputArguments applies threadCount only to a clip.
-func listInputArguments(source string, threadCount int) []string {
+func listInputArguments(source string) []string {
 	// Each further decoder thread would delay a stream by one frame.
 	decoding := []string{"-threads", "1", "-fpsprobesize", "0", "-analyzeduration", "500000", "-copyts"}
 	scheme := strings.ToLower(streamScheme.FindString(source))
@@ -90,7 +91,7 @@ func listInputArguments(source string, threadCount int) []string {
 	case source == downloadSource: // a frame's timestamp is the Unix time of its arrival
 		return append(decoding, "-protocol_whitelist", "pipe", "-f", "mpjpeg", "-use_wallclock_as_timestamps", "1", "-i", "pipe:0")
 	case scheme == "":
-		return []string{"-protocol_whitelist", "file", "-format_whitelist", fileFormats, "-threads", strconv.Itoa(threadCount), "-i", inputURL}
+		return []string{"-protocol_whitelist", "file", "-format_whitelist", fileFormats, "-threads", strconv.Itoa(clipThreadCount), "-i", inputURL}
 	case IsRTSP(source): // UDP loses packets under load, so it serves only a camera that refuses TCP
 		return slices.Concat([]string{"-protocol_whitelist", "tcp,tls,udp,rtp", "-f", "rtsp", "-rtsp_flags", "prefer_tcp", "-allowed_media_types", "video"}, decoding, connection)
 	}
@@ -109,10 +110,6 @@ func CheckPrograms() error {
 
 // newCommand returns a command in which program reads source. The caller must call release after it has ended.
 func newCommand(ctx context.Context, program, source string, outputArguments ...string) (command *exec.Cmd, release func(), err error) {
-	return newThreadedCommand(ctx, program, source, 1, outputArguments...)
-}
-
-func newThreadedCommand(ctx context.Context, program, source string, threadCount int, outputArguments ...string) (command *exec.Cmd, release func(), err error) {
 	arguments := []string{
 		"-c", launchScript, strconv.Itoa(sandbox.Niceness), program,
 		"-loglevel", "repeat+error", "-max_alloc", strconv.Itoa(maxAllocationBytes), "-max_pixels", strconv.Itoa(thermal.MaxPixelCount),
@@ -120,7 +117,7 @@ func newThreadedCommand(ctx context.Context, program, source string, threadCount
 	if program == "ffmpeg" {
 		arguments = append(arguments, "-nostdin", "-nostats")
 	}
-	command = exec.CommandContext(ctx, "/bin/sh", slices.Concat(arguments, listInputArguments(source, threadCount), outputArguments)...)
+	command = exec.CommandContext(ctx, "/bin/sh", slices.Concat(arguments, listInputArguments(source), outputArguments)...)
 	if err := CheckPrograms(); err != nil {
 		return nil, nil, err
 	}
