@@ -6,10 +6,12 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/mission/advice"
 	"github.com/vuhara/swarmnet/internal/mission/fold"
 	"github.com/vuhara/swarmnet/internal/protocol/telemetry"
 )
@@ -18,12 +20,6 @@ const (
 	// maxNodeFindings bounds the findings of one kind that describe a single node. One more names the rest.
 	maxNodeFindings = 20
 	maxListedNames  = 8
-	maxAdvice       = 3
-	// The benefit of another drone for one rescuer is 1 if it restores contact, the refused fraction of
-	// jobs (at least minOverloadBenefit) at an overloaded site, and redundancyBenefit as a second drone.
-	minOverloadBenefit = 0.2
-	redundancyBenefit  = 0.1
-	minAdviceBenefit   = 0.3
 )
 
 // finding is a problem on the map, or the position where another drone would relieve one.
@@ -37,29 +33,54 @@ type finding struct {
 	RadiusM       float64          `json:"radius_m"`
 	HandheldCount int              `json:"handheld_count"`
 	AgeS          float64          `json:"age_s"` // of the newest report behind it
-	benefit       float64
+	need          advice.Need
+}
+
+func (f finding) getNeed() advice.Need { return f.need }
+
+// weightedPoint is a node of a finding.
+type weightedPoint struct {
+	id       mesh.NodeID
+	position geo.Point
+	weight   float64
+	age      time.Duration
+}
+
+func (p weightedPoint) getNeed() advice.Need {
+	return advice.Need{Position: p.position, Benefit: p.weight}
+}
+
+// clusterHandhelds returns the heaviest groups of handhelds that one drone can cover, heaviest first.
+func (a *analysis) clusterHandhelds(getWeight func(handheldIndex int) float64) [][]weightedPoint {
+	var points []weightedPoint
+	for index, handheld := range a.Handhelds {
+		if weight := getWeight(index); weight > 0 && handheld.Position != (geo.Point{}) {
+			points = append(points, weightedPoint{handheld.ID, handheld.Position, weight, handheld.Age})
+		}
+	}
+	return advice.FindClusters(points, weightedPoint.getNeed, a.reachM)
 }
 
 // listFindings returns the problems, most serious kind first, and the best positions for another drone.
-func (a *analysis) listFindings() (findings, advice []finding) {
-	findings, advice = []finding{}, []finding{}
+func (a *analysis) listFindings() (findings, sites []finding) {
+	findings, sites = []finding{}, []finding{}
 	if len(a.Faults) > 0 {
 		findings = append(findings, finding{Kind: "fault", Text: "Command post: " + formatFaults(a.Faults)})
 	}
 	if a.isCollecting() || a.LinkCount == 0 { // silence then says nothing about the swarm
-		return findings, advice
+		return findings, sites
 	}
 	for _, group := range a.partitions {
 		partition, bridge := a.describePartition(group)
-		findings, advice = append(findings, partition), append(advice, bridge)
+		findings, sites = append(findings, partition), append(sites, bridge)
 	}
 	for _, kind := range []struct {
 		name, findingFormat, adviceFormat string
 		getWeight                         func(handheldIndex int) float64
 	}{
-		{"gap", "%s out of contact", "Restore contact with %s", a.newCoverageWeight(coverageNone, 1)},
+		{"gap", "%s out of contact", "Restore contact with %s", a.newCoverageWeight(coverageNone, advice.ContactBenefit)},
 		{"overload", "Overloaded site with %s", "Add capacity for %s at an overloaded site", a.getOverloadWeight},
-		{"redundancy", "", "Give %s a second drone in reach", a.newCoverageWeight(coverageSingle, redundancyBenefit)},
+		{"redundancy", "", "Give %s a second drone in reach", a.newCoverageWeight(coverageSingle, advice.RedundancyBenefit)},
 	} {
 		for _, cluster := range a.clusterHandhelds(kind.getWeight) {
 			described := a.describeCluster(kind.name, cluster)
@@ -69,10 +90,10 @@ func (a *analysis) listFindings() (findings, advice []finding) {
 				findings = append(findings, described)
 			}
 			described.Text = fmt.Sprintf(kind.adviceFormat, formatRescuers(len(cluster)))
-			advice = append(advice, described)
+			sites = append(sites, described)
 		}
 	}
-	return append(findings, slices.Concat(a.listSilentDrones(), a.listFaults(), a.listUnlocated())...), a.selectAdvice(advice)
+	return append(findings, slices.Concat(a.listSilentDrones(), a.listFaults(), a.listUnlocated())...), advice.SelectSites(sites, finding.getNeed, a.reachM)
 }
 
 // formatNames returns the first maxListedNames drone IDs or callsigns, and the number of the others.
@@ -112,7 +133,7 @@ func (a *analysis) getOverloadWeight(index int) float64 {
 		return 0
 	}
 	drone := a.Drones[serving]
-	return max(minOverloadBenefit, drone.OverloadedPerSecond/max(drone.JobsPerSecond, minOverloadedPerSecond))
+	return advice.GetOverloadBenefit(drone.OverloadedPerSecond / max(drone.JobsPerSecond, minOverloadedPerSecond))
 }
 
 // describeCluster names the nodes of cluster, which must not be empty, and places a finding at the
@@ -132,11 +153,12 @@ func (a *analysis) describeCluster(kind string, cluster []weightedPoint) finding
 	if len(located) == 0 {
 		return described
 	}
-	center, totalWeight := findCentroid(located)
+	described.need = advice.SumNeeds(located, weightedPoint.getNeed)
+	center := described.need.Position
 	for _, member := range located {
 		described.RadiusM = max(described.RadiusM, math.Ceil(member.position.Distance(center)))
 	}
-	described.At, described.Position, described.benefit = new(fold.RoundPoint(center)), fold.UnprojectPoint(a.roster.Origin, center), totalWeight
+	described.At, described.Position = new(fold.RoundPoint(center)), fold.UnprojectPoint(a.roster.Origin, center)
 	return described
 }
 
@@ -182,7 +204,7 @@ func (a *analysis) describePartition(group []int) (partition, bridge finding) {
 	partition.Text = fmt.Sprintf("%d drones and %s cut off from the command post", len(group), formatRescuers(len(rescuers)))
 	if narrowest != nil {
 		bridge = a.describeCluster("partition", narrowest)
-		bridge.HandheldCount, bridge.AgeS, bridge.benefit = len(rescuers), partition.AgeS, float64(len(rescuers)+len(group))
+		bridge.HandheldCount, bridge.AgeS, bridge.need.Benefit = len(rescuers), partition.AgeS, float64(len(rescuers)+len(group))
 		bridge.Text = fmt.Sprintf("Bridge a %.0f m gap to %d cut-off drones and %s", narrowestM, len(group), formatRescuers(len(rescuers)))
 	}
 	return partition, bridge
@@ -254,17 +276,4 @@ func (a *analysis) listUnlocated() (findings []finding) {
 	addFinding("unheard", drones, "drone", " never reported")
 	addFinding("unheard", rescuers, "rescuer", " never reported")
 	return findings
-}
-
-// selectAdvice returns the candidates with the highest benefit that are not within reach of each other.
-func (a *analysis) selectAdvice(candidates []finding) []finding {
-	slices.SortStableFunc(candidates, func(x, y finding) int { return cmp.Compare(y.benefit, x.benefit) })
-	selected := []finding{}
-	for _, candidate := range candidates {
-		isNear := func(other finding) bool { return geo.Point(*other.At).Distance(geo.Point(*candidate.At)) < a.reachM }
-		if len(selected) < maxAdvice && candidate.benefit >= minAdviceBenefit && !slices.ContainsFunc(selected, isNear) {
-			selected = append(selected, candidate)
-		}
-	}
-	return selected
 }
