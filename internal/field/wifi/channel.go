@@ -28,8 +28,8 @@ func getFrequencyMHz(number int) int {
 	return 0
 }
 
-// listBondedChannels returns the 20 MHz channels that a channel of widthMHz around primary covers.
-func listBondedChannels(primary, widthMHz int) (numbers []int) {
+// ListBondedChannels returns the 20 MHz channels that a channel of widthMHz around primary covers.
+func ListBondedChannels(primary, widthMHz int) (numbers []int) {
 	span, first := 4*widthMHz/narrowWidthMHz, primary
 	for _, band := range highBands {
 		if primary >= band[0] {
@@ -40,6 +40,13 @@ func listBondedChannels(primary, widthMHz int) (numbers []int) {
 		numbers = append(numbers, number)
 	}
 	return numbers
+}
+
+// IsBlock reports whether numbers are the ascending 20 MHz channels of one channel of 20, 40 or 80 MHz.
+func IsBlock(numbers []int) bool {
+	widthMHz := narrowWidthMHz * len(numbers)
+	return isValidWidth(widthMHz, wideWidthMHz) && (widthMHz == narrowWidthMHz || numbers[0] > lastLowChannel) &&
+		getFrequencyMHz(numbers[0]) != 0 && slices.Equal(numbers, ListBondedChannels(numbers[0], widthMHz))
 }
 
 func isValidWidth(widthMHz, maxWidthMHz int) bool {
@@ -65,7 +72,7 @@ func (c *Config) resolveChannels(rules []rule) (plan channelPlan, err error) {
 		for _, number := range r.Channels {
 			channel, err := r.resolveChannel(radio.Role(role), number, rules)
 			if err != nil {
-				return plan, fmt.Errorf("radio.wifi.%s: channel %d at %d MHz wide cannot be used in %s: %w. This radio can use %v", roleNames[role],
+				return plan, fmt.Errorf("radio.wifi.%s: channel %d at %d MHz wide cannot be used in %s: %w. This radio can use %v", radio.RoleNames[role],
 					number, r.WidthMHz, c.Country, err, r.listAllowedChannels(radio.Role(role), rules))
 			}
 			plan[role] = append(plan[role], channel)
@@ -76,7 +83,7 @@ func (c *Config) resolveChannels(rules []rule) (plan channelPlan, err error) {
 
 func (r *RadioConfig) resolveChannel(role radio.Role, primary int, rules []rule) (radio.ChannelInfo, error) {
 	channel := radio.ChannelInfo{Number: primary, FrequencyMHz: getFrequencyMHz(primary), MaxWidthMHz: r.WidthMHz, MaxPowerDBm: math.Inf(1)}
-	for _, number := range listBondedChannels(primary, r.WidthMHz) {
+	for _, number := range ListBondedChannels(primary, r.WidthMHz) {
 		centerMHz := getFrequencyMHz(number)
 		index := slices.IndexFunc(rules, func(allowed rule) bool {
 			return allowed.startMHz <= centerMHz-narrowWidthMHz/2 && centerMHz+narrowWidthMHz/2 <= allowed.endMHz

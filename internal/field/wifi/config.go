@@ -20,10 +20,7 @@ const (
 	narrowWidthMHz, wideWidthMHz              = 20, 80
 )
 
-var (
-	roleNames      = [radio.RoleCount]string{"access", "mesh", "third"}
-	countryPattern = regexp.MustCompile(`^[A-Z]{2}$`)
-)
+var countryPattern = regexp.MustCompile(`^[A-Z]{2}$`)
 
 // Config is the key radio.wifi. docs/radios.md describes it.
 type Config struct {
@@ -72,16 +69,16 @@ func (c *Config) Complete(isDrone bool) error {
 			continue
 		}
 		if err := r.complete(radio.Role(role), isDrone); err != nil {
-			return fmt.Errorf("radio.wifi.%s.%w", roleNames[role], err)
+			return fmt.Errorf("radio.wifi.%s.%w", radio.RoleNames[role], err)
 		}
 		if slices.Contains(interfaces, r.Interface) {
-			return fmt.Errorf("radio.wifi.%s.interface: %s already has another role, and a radio is on one channel at a time", roleNames[role], r.Interface)
+			return fmt.Errorf("radio.wifi.%s.interface: %s already has another role, and a radio is on one channel at a time", radio.RoleNames[role], r.Interface)
 		}
 		interfaces = append(interfaces, r.Interface)
 		for _, primary := range r.Channels {
-			for _, number := range listBondedChannels(primary, r.WidthMHz) {
+			for _, number := range ListBondedChannels(primary, r.WidthMHz) {
 				if slices.Contains(channels, number) {
-					return fmt.Errorf("radio.wifi.%s.channels: channel %d is used twice", roleNames[role], number)
+					return fmt.Errorf("radio.wifi.%s.channels: channel %d is used twice", radio.RoleNames[role], number)
 				}
 				channels = append(channels, number)
 			}

@@ -134,7 +134,7 @@ func readChannelPlan(ctx context.Context, config *Config) (plan channelPlan, err
 }
 
 func encodeChannel(e *encoder, settings radio.Settings) {
-	bonded := listBondedChannels(settings.Channel, settings.WidthMHz)
+	bonded := ListBondedChannels(settings.Channel, settings.WidthMHz)
 	e.Uint32(unix.NL80211_ATTR_WIPHY_FREQ, uint32(getFrequencyMHz(settings.Channel)))
 	e.Uint32(unix.NL80211_ATTR_CHANNEL_WIDTH, map[int]uint32{20: unix.NL80211_CHAN_WIDTH_20, 40: unix.NL80211_CHAN_WIDTH_40, 80: unix.NL80211_CHAN_WIDTH_80}[settings.WidthMHz])
 	e.Uint32(unix.NL80211_ATTR_CENTER_FREQ1, uint32(getFrequencyMHz(bonded[0])+getFrequencyMHz(bonded[len(bonded)-1]))/2)

@@ -13,6 +13,9 @@ const (
 	RoleCount
 )
 
+// RoleNames holds the name of each role in configurations and scenarios.
+var RoleNames = [RoleCount]string{"access", "mesh", "third"}
+
 // CoverageClassM is the distance that each step of Settings.CoverageClass adds.
 const CoverageClassM = 450
 

@@ -3,7 +3,9 @@
 package hardware
 
 import (
+	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
@@ -19,14 +21,26 @@ type Band struct {
 	// LossAt1MDB is the path loss at 1 m, and NoiseDBm the noise in SubchannelMHz.
 	LossAt1MDB, NoiseDBm float64
 	baseFrequencyMHz     int // of channel 0
+	lastNumber           int
+	cardPowerDBm         float64 // the highest conducted power of a card
 }
 
 var (
-	band24 = &Band{"2.4 GHz", 40.2, -91, 2407}
-	band52 = &Band{"5.2 GHz", 46.8, -94, 5000}
-	band55 = &Band{"5.5 GHz", 47.7, -94, 5000}
-	band58 = &Band{"5.8 GHz", 47.7, -94, 5000}
+	band24 = &Band{"2.4 GHz", 40.2, -91, 2407, 13, 21}
+	band52 = &Band{"5.2 GHz", 46.8, -94, 5000, 64, 24}
+	band55 = &Band{"5.5 GHz", 47.7, -94, 5000, 144, 24}
+	band58 = &Band{"5.8 GHz", 47.7, -94, 5000, 177, 27}
 )
+
+// FindBand returns the band of the 20 MHz channel number, or nil if number is above all bands.
+func FindBand(number int) *Band {
+	for _, band := range []*Band{band24, band52, band55, band58} {
+		if number <= band.lastNumber {
+			return band
+		}
+	}
+	return nil
+}
 
 // Channel is a block of adjacent 20 MHz channels that radios of one role may bond. Signals on different
 // Channels do not interfere.
@@ -36,8 +50,14 @@ type Channel struct {
 	// Numbers lists the 20 MHz channels in ascending order.
 	Numbers           []int
 	HasRadarDetection bool
-	powerDBm          float64
-	isEIRP            bool
+	// The limits of the conducted and of the radiated power. Zero is no limit.
+	powerDBm, eirpDBm float64
+}
+
+// NewChannel returns a block of one band on which a country allows eirpDBm.
+func NewChannel(role radio.Role, numbers []int, eirpDBm float64, hasRadarDetection bool) Channel {
+	band := FindBand(numbers[0])
+	return Channel{role, band, numbers, hasRadarDetection, band.cardPowerDBm, eirpDBm}
 }
 
 // GetWidthMHz returns the width of the whole block.
@@ -48,10 +68,7 @@ func (c *Channel) GetFrequencyMHz(number int) int { return c.Band.baseFrequencyM
 
 // GetMaxPowerDBm returns the highest conducted power of the node id.
 func (c *Channel) GetMaxPowerDBm(id mesh.NodeID) float64 {
-	if c.isEIRP {
-		return c.powerDBm - GetAntennaGainDB(id)
-	}
-	return c.powerDBm
+	return min(cmp.Or(c.powerDBm, math.Inf(1)), cmp.Or(c.eirpDBm, math.Inf(1))-GetAntennaGainDB(id))
 }
 
 // GetSubchannels returns a bit for each element of Numbers that a signal of widthMHz with the primary channel number covers.
@@ -86,8 +103,8 @@ var profiles = map[string]Profile{
 		Profile{{Role: radio.RoleThird, Band: band55, Numbers: []int{100, 104, 108, 112}, HasRadarDetection: true, powerDBm: 24}},
 	),
 	"europe": slices.Concat(
-		listNarrowChannels(Channel{Role: radio.RoleAccess, Band: band24, powerDBm: 20, isEIRP: true}, 1, 6, 11),
-		listNarrowChannels(Channel{Role: radio.RoleMesh, Band: band52, powerDBm: 23, isEIRP: true}, 40),
+		listNarrowChannels(Channel{Role: radio.RoleAccess, Band: band24, eirpDBm: 20}, 1, 6, 11),
+		listNarrowChannels(Channel{Role: radio.RoleMesh, Band: band52, eirpDBm: 23}, 40),
 	),
 }
 
