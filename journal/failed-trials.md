@@ -60,3 +60,8 @@ A leaf cannot know who else is one, and a refusal by leaves would never end the 
 
 At e583cc3c, `swarmnet simulate --seed 20025000 --seeds 10000` has no violation, with 385,214 successful jobs and 2,089,191 acknowledged messages. It ran in parts of 500 seeds.
 The 5,000 seeds before those ran while the fixes were made, and gave 20020081 and 20022744. That is one new cause in 2,500 trials, so 10,000 clean ones do not show that none is left.
+
+## Seed 904679: an absence that ended early
+
+The mass loss reported that messages with three copies had none. Each had been delivered and released with a receipt, although the phase keeps its recipient offline for an hour.
+A fault of the earlier phase had scheduled an absence of 4.5 s for the same handheld, which replaced that hour. An absence now only ever grows. The rule is unchanged, and the seed passes with its recipient really absent.

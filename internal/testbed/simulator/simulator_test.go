@@ -44,6 +44,17 @@ func TestLateOfferReleasesNoCopyOfAConfirmedPair(t *testing.T) {
 	})
 }
 
+// In this trial, an absence of 4.5 s from the fault phase begins while the mass loss keeps the same recipient offline.
+func TestShortAbsenceDoesNotEndALongOne(t *testing.T) {
+	RunTrials(t.Context(), 904679, 1, 1, RunTrial, func(result TrialResult) {
+		require.Empty(t, result.Violations)
+	})
+	current := &trial{Swarm: newFixture(t, 2, "").Swarm}
+	current.setOffline(mesh.HandheldID(0), time.Hour)
+	current.setOffline(mesh.HandheldID(0), time.Second)
+	require.Equal(t, current.Now()+time.Hour, current.network.offlineUntil[mesh.HandheldID(0)])
+}
+
 func TestTrialIsExactlyRepeatable(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(4) {

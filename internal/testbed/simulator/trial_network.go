@@ -80,12 +80,13 @@ func (t *trial) takeHandheldOffline() {
 	t.setOffline(t.drawHandheld(), drawChoice(t.random, t.drawFaultDuration(), t.drawDuration(time.Second, 20*time.Second)))
 }
 
+// setOffline never shortens an absence: a fault that an earlier phase has scheduled may hit a node that a later one keeps offline.
 func (t *trial) setOffline(id mesh.NodeID, duration time.Duration) {
 	if t.network.offlineUntil == nil {
 		t.network.offlineUntil = map[mesh.NodeID]time.Duration{}
 	}
 	t.logLine("%s is offline for %v", id, duration)
-	t.network.offlineUntil[id] = t.Now() + duration
+	t.network.offlineUntil[id] = max(t.network.offlineUntil[id], t.Now()+duration)
 }
 
 func (t *trial) filterPacket(receiver mesh.NodeID, packet radio.Packet) bool {
