@@ -48,7 +48,7 @@ A model that wrote none of those redesigns compared the tests with commit f8f3d3
 |---|---|---|
 | `message`: a delivered message without records has no status, key or notification, through two restarts | `TestDeliveredMessageWithoutRecordsHasNoStatusThroughFurtherRestarts`, `TestAbandonedMessageStaysRejected…` | Holds. The error is `ErrNotFound` instead of `ErrCorrupt`, because the sender no longer recovers such a message from the drones |
 | `message`: a second restart during the search for copies | `TestStoredMessageSurvivesTheLossOfItsRecordsAndASecondRestart` | Each message arrives once. It may be `late`, which is the documented contract |
-| `message`: a local message is `delivered` within 1 s behind a lost predecessor | `TestLocalMessagesDoNotWaitForALostPredecessor` | The inbox has it within 100 ms. **The status takes 1.02 s**, with or without a loss, because it waits 1 s for an acknowledgement. The test allows 1.1 s |
+| `message`: a local message is `delivered` within 1 s behind a lost predecessor | `TestLocalMessagesDoNotWaitForALostPredecessor` | Holds again. The status took 1.02 s, because it waited for a drone's acknowledgement. A message for its own handheld alone no longer does |
 | `custody`: no repeated offers on an occupied link; bounded batches | `lane_test.go` | Holds. The removal of each of the three conditions of `isLaneFree` fails a test |
 | `console`: open maydays after each delivery | `checkOpenMaydays` in `TestRandomHistoriesConverge` | **It found a wrong state**: a mayday whose record was damaged stayed open after its cancellation until a peer supplied the record. A cancellation now ends the stored incident (`TestCancellationEndsADamagedMayday`). An incident with damaged records is not split, so the check lets a damaged, cancelled mayday be open only while another of its incident has no cancellation. Otherwise it holds: an end needs an event that the handheld itself has |
 | `console`: a mayday shows within 500 ms under recovery load | `TestRepairsDoNotHoldBackANewMayday` | Holds with the former delays, while the post serves 48 repairs or repairs itself. It fails if each record instead of each read takes 2 ms, since a fold has 256 changes |
@@ -56,10 +56,10 @@ A model that wrote none of those redesigns compared the tests with commit f8f3d3
 | `console`: the same answers as a log whose disk is full | `TestStoredPagesGiveTheAnswersOfALogInMemory` | Holds, apart from revisions, which are local. It has 3,000 findings instead of 21,000, since all findings are now on pages |
 | `console`: no second copy of a mayday after an upgrade from format 3 | `api.TestLaterMemberGetsOneCopyOfAMaydayAlsoAfterAnUpgrade` | **It failed**: the inbox got a second copy with `repeat_of`. The sender now looks for earlier copies in its outbox |
 | `console`: a snapshot of format 3 discloses no private marker | `TestSnapshotOfAnEarlierFormatDisclosesNothing` | Holds. Snapshots are ignored, so the former check that one adds an unknown marker has no counterpart |
-| `console`: an outdated post sends no later private text to a former member | `TestFormerMemberReadsNoLaterPrivateTextOfAnOutdatedPost` | **Weaker.** The text is now sent without an operator's action, so that the team gets a warning at once. A former member that knows of its move stores and shows none of it. The guarantees now name this case |
+| `console`: an outdated post sends no later private text to a former member | `TestFormerMemberReadsNoLaterPrivateTextOfAnOutdatedPost` | **Weaker.** The text is now sent without an operator's action, so that the team gets a warning at once. A former member that knows of its move stores and shows none of it. It stays so: a post cannot know that its roster is old, and the only remedy is to withhold the warning from the whole team. The guarantees name this case |
 | `console`: ends that overtake their incidents | `TestNewPostKeepsEndsThatArriveBeforeTheirIncidents` | Holds |
 | `console`: the card survives the first of two closures | `TestAssigneeKeepsItsCardUntilBothSightingsOfAnAssignmentAreClosed` | Holds |
-| `console`: a replacement has nothing open after a restored post's reassignment | `TestReassignmentByARestoredPostOverrulesNoLaterAction` | **Weaker.** It shows the mayday as closed and has no assignment. In about half of the runs it also lists the finding, which was its predecessor's, as open with its new assignee |
+| `console`: a replacement has nothing open after a restored post's reassignment | `TestReassignmentByARestoredPostOverrulesNoLaterAction` | Holds, with the former assertions, if the post catches up before it meets the replacement. **Weaker** otherwise: the replacement may also list its predecessor's finding, with the right status and new assignee. A restored image looks like a restart, so the only remedy is to delay every replacement's assignments after a post's start |
 | `cli`: a sidecar that no job has used is replaced | `TestWatchReplacesASidecarThatNoJobHasUsed` | Holds, with a corrected sidecar. That of another recording is now ignored, and modification times no longer count |
 | `channel`: survey IDs, and the airtime of unicasts within 2% | `wifi.TestSurveyShowsTheAirtimeOfUnicastsOnTheirChannelOnly` | Holds on the Wi-Fi model |
 
@@ -77,3 +77,24 @@ The same model compared the tests with commit 52a536b7.
 | `transfer`: the test of a grant's backoff | Its bound follows the window, which is three times as wide |
 | `transfer`: the tests of slots and of `ExtraBackoff` | Both mechanisms are gone. `job.TestThrottleSpacesTheGrants` covers the second one's successor |
 | `job.TestDronesOfDifferentBuildsAreNotCompared`, `samplevideo.FailNextDecoder` | Only the setup changed |
+
+## A second reading of the last changes
+
+A further model read these, up to commit 59d20f02.
+
+| Change | Verdict |
+|---|---|
+| a6dc94a5, `TestHandheldsFollowTheirDronesAcrossTheChannelMap` | Stricter in time: each follower has 50 ms. **Weaker in three ways**: it counted the changes of channel during the start too, passed a handheld that had lost its drone, and no longer saw any loss. The count again begins after the start, and a follower must have a drone |
+| 1d2f35a4, `TestGrayFaultsShowInTheReport` | Another contract: links now split large packets. The test shows that a fault has an effect, and limits no promise. It gained two counters. Accepted |
+| 59d20f02, `video/threads_test.go` | Deleted with the mechanism. `TestDamagedClipGivesTheSameFramesInEachDecoding` covers the one thread |
+| 9302a34c, `notices.test.js` | A click on a tile that has gone no longer fails. The verdict must still arrive. As strict |
+| d7e64071, `alarms.test.js`; 1c3fd6e5 and eba6f1dd, `air_test.go`; 0005739e, 5bdee2fd | Only the setup changed, or tests were added |
+
+## Bug 501
+
+| Part | State |
+|---|---|
+| A failure waits for a slow disk | The job shows `overdue` 0.20 s after its deadline |
+| A refusal after a restart waits | Its script submits a job while the links still seem to be up, so a drone may have that job. It shows `recovering`, and `overdue` at 3.19 s: a refusal could contradict a result. A job that never left the handheld is refused 2.06 s after the start of a process whose syncs take 0.4 s each, of which 0.8 s are the wait for tombstones |
+| A large upload stays `pending` | A condition of P4 |
+| The first three jobs of a slow command miss their deadline | No drone knows a command's duration before it has run. It is a limit in the guarantees |

@@ -100,7 +100,7 @@ func TestLocalMessagesDoNotWaitForALostPredecessor(t *testing.T) {
 			local := s.sendMayday(0, 0)
 			s.Run(100 * time.Millisecond)
 			require.Equal(t, !isLocalPathBroken, len(s.readBodies(0)) == 2, "lost %s", name)
-			s.Run(time.Second) // the status waits that long for an acknowledgement
+			s.Run(900 * time.Millisecond)
 			require.Equal(t, !isLocalPathBroken, s.getStatus(local).State == Delivered, "lost %s", name)
 			s.Filter = nil
 			s.ConnectAll()

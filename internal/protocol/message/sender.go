@@ -166,12 +166,13 @@ func (s *sender) markStored(m *outgoing) {
 }
 
 // reportProgress saves new receipts, and finishes a delivered message unless its acknowledgement
-// is still expected.
+// is still expected. One for this handheld alone waits for no drone.
 func (s *sender) reportProgress(m *outgoing) {
+	isLocal := !m.isAllHands() && len(m.deferred) == 0 && slices.Equal(m.recipients, []mesh.NodeID{s.Self.ID})
 	switch {
 	case m.countUndelivered() > 0:
 		s.outbox.saveProgress(m)
-	case m.state == Stored || m.isCustodyUnavailable || s.Clock.Now()-m.queuedAt > max(time.Second, 4*s.getPath().timeout):
+	case m.state == Stored || isLocal || m.isCustodyUnavailable || s.Clock.Now()-m.queuedAt > max(time.Second, 4*s.getPath().timeout):
 		// Custody for a backlog that is already delivered would only prolong the congestion.
 		s.finishMessage(m)
 	default:

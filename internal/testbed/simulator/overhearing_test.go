@@ -110,6 +110,7 @@ func TestHandheldsFollowTheirDronesAcrossTheChannelMap(t *testing.T) {
 	t.Parallel()
 	f := newOverhearingFixture(t, 2500, movingDrones, "{name: team, count: 20}", "")
 	const interval = 50 * time.Millisecond
+	initialChangeCount := f.GetCounters()["access_channel_changes"]
 	channels, followerCount := map[mesh.NodeID]uint16{}, 0
 	var checkDrones func()
 	checkDrones = func() {
@@ -124,7 +125,8 @@ func TestHandheldsFollowTheirDronesAcrossTheChannelMap(t *testing.T) {
 				}
 				followerCount++
 				f.After(interval, func() { // long before it would give the drone up
-					assert.True(t, f.getAccessChannel(handheld.id) == present || f.findDroneOf(handheld.id) != drone.id, "%s has stayed behind %s", handheld.id, drone.id)
+					serving := f.findDroneOf(handheld.id)
+					assert.True(t, f.getAccessChannel(handheld.id) == present || serving != drone.id && serving != 0, "%s has stayed behind %s", handheld.id, drone.id)
 				})
 			}
 		}
@@ -132,7 +134,7 @@ func TestHandheldsFollowTheirDronesAcrossTheChannelMap(t *testing.T) {
 	}
 	checkDrones()
 	f.requireSuccesses(f.submitStandardJobs(40, time.Second, standardDeadline))
-	assert.GreaterOrEqual(t, f.GetCounters()["access_channel_changes"], uint64(5))
+	assert.GreaterOrEqual(t, f.GetCounters()["access_channel_changes"]-initialChangeCount, uint64(5))
 	assert.GreaterOrEqual(t, followerCount, 5)
 }
 

@@ -60,29 +60,39 @@ func (m *mission) requireNothingOpen(nodes ...*commandPost) {
 }
 
 func TestReassignmentByARestoredPostOverrulesNoLaterAction(t *testing.T) {
-	runMission(t, func(m *mission) {
-		post := m.nodes[0]
-		m.revoke(firstPost)
-		ids := []string{m.send(m.nodes[1], "", client.Mayday{}, allHands), m.send(m.nodes[1], "", newFinding("a", "", 0, 0.9))}
-		m.deliverAll()
-		for _, id := range ids {
-			m.respond(post, id, client.ResponseAssigned, "h3")
-		}
-		m.deliverAll()
-		restoreBackup := m.createBackup(post)
-		m.respond(post, ids[0], client.ResponseClosed, "")
-		m.respond(post, ids[1], client.ResponseAssigned, "h2")
-		m.deliverAll()
-		replacement := m.replaceRescuer(3, 7)
-		restoreBackup()
-		m.deliverAll()
-		require.Len(m.t, listAssignments(m.nodes[2]), 1)
-		require.Empty(m.t, m.nodes[1].listIncidents("status=open&kind=mayday"))
-		require.Empty(m.t, listAssignments(replacement))
-		require.Equal(m.t, []string{"mayday h1 active closed h3"}, summarizeIncidents(replacement.listIncidents("kind=mayday")))
-		// The restored post may send the finding before it has its own later event back.
-		require.Subset(m.t, []string{"survivor h1 active assigned h2"}, summarizeIncidents(replacement.listIncidents("status=open")))
-	})
+	for name, hasCaughtUp := range map[string]bool{"the post meets the replacement at once": false, "the post catches up first": true} {
+		t.Run(name, func(t *testing.T) {
+			runMission(t, func(m *mission) {
+				post := m.nodes[0]
+				m.revoke(firstPost)
+				ids := []string{m.send(m.nodes[1], "", client.Mayday{}, allHands), m.send(m.nodes[1], "", newFinding("a", "", 0, 0.9))}
+				m.deliverAll()
+				for _, id := range ids {
+					m.respond(post, id, client.ResponseAssigned, "h3")
+				}
+				m.deliverAll()
+				restoreBackup := m.createBackup(post)
+				m.respond(post, ids[0], client.ResponseClosed, "")
+				m.respond(post, ids[1], client.ResponseAssigned, "h2")
+				m.deliverAll()
+				replacement := m.replaceRescuer(3, 7)
+				if restoreBackup(); hasCaughtUp {
+					m.deliverAll(replacement)
+				}
+				m.deliverAll()
+				require.Len(m.t, listAssignments(m.nodes[2]), 1)
+				require.Empty(m.t, m.nodes[1].listIncidents("status=open&kind=mayday"))
+				require.Empty(m.t, listAssignments(replacement))
+				require.Equal(m.t, []string{"mayday h1 active closed h3"}, summarizeIncidents(replacement.listIncidents("kind=mayday")))
+				// The restored post may send the finding before it has its own later event back.
+				require.Subset(m.t, []string{"survivor h1 active assigned h2"}, summarizeIncidents(replacement.listIncidents("status=open")))
+				if hasCaughtUp {
+					require.Equal(m.t, []string{"mayday h1 active closed h3"}, summarizeIncidents(replacement.listIncidents("")))
+					m.requireNothingOpen(replacement)
+				}
+			})
+		})
+	}
 }
 
 func TestReassignmentYieldsToAnotherPostsClosure(t *testing.T) {
