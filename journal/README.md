@@ -141,6 +141,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [The mission log: events, a fold and one repair path](mission-log.md)
 - [An independent check of the mission log](mission-log-check.md)
 - [A cancellation and a mayday that follow a lost disk](intents-after-a-lost-disk.md)
+- [A mayday whose records are all damaged](lost-maydays.md)
 - [Bounding a rescuer's mission log, and reports for an idle phone](log-retention.md)
 - [Findings: probability, batches and the review grid](finding-triage.md)
 - [A new command post catches up](command-post-catch-up.md)

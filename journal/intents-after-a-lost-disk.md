@@ -42,3 +42,16 @@ The four conditions above looked too unlikely to matter. That was a wrong guess:
 The blank disk cancelled at operation 24, was copied at 67 and put back at 158. The mayday came at 127, with a clock that was five hours behind.
 
 The oracle keeps its rule, and a cancellation's intent is no longer stored. The first history is again a known issue: its mayday stays open until the sender cancels again. `TestStoredCancellationSparesALaterMayday` now also has the case with all four conditions.
+
+## The unknown order is shown
+
+No rule can end that mayday safely, but the fold can see that the order is open: a cancellation of the same person ends no mayday, is from another run, and has the higher clock.
+A mayday that knew the cancellation would have the higher one. The incident then gets a warning, which the console and the sender's own banner show beside **I am safe**. The mayday stays open, so the warning ends nothing.
+
+| Option | Verdict |
+|---|---|
+| Warn about every cancellation that does not name the mayday | Rejected on paper. After a lost disk and a slow clock, each earlier cancellation would cast doubt on a live mayday |
+| Warn only on the sender's handheld, from a stored intent | Rejected on paper. The post would not know, and a second lost disk would erase it |
+| **Derive the warning in the fold** | Chosen. It needs no stored state, and all handhelds agree |
+
+A cancellation from a clock that is behind gives no warning: that history equals an ordinary mayday after a cancellation.

@@ -139,6 +139,11 @@ func (l *MissionLog) AskEverybody(ctx context.Context) error {
 	return l.service.config.Loop.Call(ctx, l.replica.AskEverybody)
 }
 
+// ReportAllEvents is replica.Replica.ReportAllEvents.
+func (l *MissionLog) ReportAllEvents(ctx context.Context) error {
+	return l.service.config.Loop.Call(ctx, l.replica.ReportAllEvents)
+}
+
 // awaitResult is runUntilDone for a function with a result.
 func awaitResult[T any](ctx context.Context, h *Handheld, start func(done func(T, error))) (value T, err error) {
 	values := make(chan T, 1)

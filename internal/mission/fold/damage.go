@@ -3,9 +3,11 @@ package fold
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/mission/event"
+	"github.com/vuhara/swarmnet/internal/mission/roster"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 )
 
@@ -33,6 +35,65 @@ func FoldDamaged(view Viewpoint, records map[message.ID]*event.Record, stored []
 		}
 	}
 	return incidents
+}
+
+// LostMaydayText is the text of a mayday of which only the MaydayOutline is left.
+const LostMaydayText = "(Disk damage has erased the text and position of this mayday here. Another handheld can supply them.)"
+
+// MaydayOutline is what a handheld needs to show a mayday whose event and incident are both lost. It is short enough for a key.
+type MaydayOutline struct {
+	ID         message.ID `json:"id"`
+	Phone      string     `json:"phone,omitempty"`
+	PersonID   uint64     `json:"person_id,omitempty"`
+	Readers    []string   `json:"readers,omitempty"` // see Incident
+	IsAllHands bool       `json:"all_hands,omitempty"`
+	IsPrivate  bool       `json:"private,omitempty"`
+}
+
+// GetAddress returns the address of the sender.
+func (o *MaydayOutline) GetAddress() string {
+	return (&event.Event{ID: o.ID, Phone: o.Phone}).GetAddress()
+}
+
+// ListMaydayOutlines returns one for each mayday of i.
+func (i *Incident) ListMaydayOutlines() (outlines []MaydayOutline) {
+	phone := strings.TrimSuffix(strings.TrimSuffix(i.Address, i.SenderID.String()), roster.PhoneSeparator)
+	for _, mayday := range i.Maydays {
+		outlines = append(outlines, MaydayOutline{getLast(event.ParseIDs(mayday.ID)), phone, i.PersonID, i.Readers, mayday.IsAllHands, i.IsPrivate})
+	}
+	return outlines
+}
+
+// FoldLost complements Fold and FoldDamaged with an incident for each of lost that no cancellation or closure ends. Neither
+// of their results may have one of lost. records must have the intact events of the topics of lost, and their actions.
+func FoldLost(view Viewpoint, records map[message.ID]*event.Record, lost []MaydayOutline) (incidents []*Incident) {
+	if len(lost) == 0 {
+		return nil
+	}
+	f := newFolder(view, sortRecords(maps.Values(records)))
+	for _, outline := range lost {
+		id := outline.ID.String()
+		record := &Incident{
+			ID: id, Kind: KindMayday, State: StateActive, Sender: NewSender(view.Roster, &event.Event{ID: outline.ID, Phone: outline.Phone}),
+			Maydays: []MaydayMessage{{ID: id, Text: LostMaydayText, IsAllHands: outline.IsAllHands}}, MessageIDs: []string{id},
+			IsAllHands: outline.IsAllHands, IsPrivate: outline.IsPrivate, Readers: outline.Readers, Detail: Detail{PersonID: outline.PersonID},
+		}
+		record.Team = view.Roster.GetContact(record.SenderID).Team
+		record.summarizeTexts()
+		f.updateDamaged(record)
+		if record.IsOpen() && (f.getWinner(outline.ID) != nil || !f.hasClosedSuccessor(outline)) {
+			incidents = append(incidents, record)
+		}
+	}
+	return incidents
+}
+
+// hasClosedSuccessor reports whether a closure ends an intact mayday that the same person sent after lost.
+func (f *folder) hasClosedSuccessor(lost MaydayOutline) bool {
+	return slices.ContainsFunc(f.byTopic[event.GetMaydayTopic(lost.GetAddress())], func(later *event.Record) bool {
+		return later.Kind == event.KindMayday && later.CoversPerson(lost.PersonID) && event.IncludesPosts(later.Scopes) && !lost.IsPrivate &&
+			precedes(lost.ID, later.ID, later.Names) && isClosure(f.getWinner(later.ID))
+	})
 }
 
 // Supersedes reports whether the result i of FoldDamaged shows the assignment of reference, with all its roots and to all its readers.

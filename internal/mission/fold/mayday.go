@@ -15,6 +15,9 @@ import (
 // maxMaydayTextBytes bounds the texts of one incident, and shortenedTextBytes a middle one beyond that.
 const maxMaydayTextBytes, shortenedTextBytes = 2 * message.MaxBodyBytes, 1000
 
+// UnorderedCancellationWarning is the warning of an open mayday that its sender may have meant to cancel.
+const UnorderedCancellationWarning = "The sender also sent a cancellation, but a lost disk hides whether that came before or after this mayday. The mayday stays open until the sender cancels it again."
+
 // MaydayMessage is one mayday; see client.Mayday.
 type MaydayMessage struct {
 	ID             string           `json:"id"`
@@ -107,11 +110,27 @@ func (f *folder) foldMaydays(topic []*event.Record) (incidents []*Incident) {
 		maydays = f.moveClosedFirst(maydays)
 		for index := range maydays {
 			if index == len(maydays)-1 || f.endsIncident(maydays[index], maydays[index+1:]) || f.separatesAssignments(maydays[start:index+1], maydays[index+1:]) {
-				incidents, start = append(incidents, f.foldEmergency(maydays[start:index+1], key.cancellation, key.personID)), index+1
+				record := f.foldEmergency(maydays[start:index+1], key.cancellation, key.personID)
+				if record.IsOpen() && hasUnorderedCancellation(maydays[index], cancellations, topic) {
+					record.Warnings = []string{UnorderedCancellationWarning}
+				}
+				incidents, start = append(incidents, record), index+1
 			}
 		}
 	}
 	return incidents
+}
+
+// hasUnorderedCancellation reports whether one of cancellations ends no mayday of topic, and is from another run of the
+// person of mayday, with a higher clock. Neither event then knew the other, and only the times of day suggest their order.
+func hasUnorderedCancellation(mayday *event.Record, cancellations, topic []*event.Record) bool {
+	return slices.ContainsFunc(cancellations, func(candidate *event.Record) bool {
+		isEnded := func(other *event.Record) bool {
+			return other.Kind == event.KindMayday && candidate.Cancels(&other.Event)
+		}
+		return candidate.Clock > mayday.Clock && candidate.ID.Sender != mayday.ID.Sender && candidate.CoversPerson(mayday.PersonID) &&
+			!slices.Contains(candidate.Except, mayday.ID) && !slices.ContainsFunc(topic, isEnded)
+	})
 }
 
 // moveClosedFirst puts the maydays that were ever closed, and those that are known to precede one, before the others.

@@ -51,6 +51,7 @@ type Handheld interface {
 	ImportEvents(ctx context.Context, records []*event.Record) error
 	EvictEvents(ctx context.Context, ended replica.EndedIncident) (freedBytes int64, err error)
 	AskEverybody(ctx context.Context) error
+	ReportAllEvents(ctx context.Context) error
 	SendEvent(ctx context.Context, request message.Request, options replica.Options) (message.Status, error)
 
 	ReadAllDeliveries(ctx context.Context, after uint64, limit int, timeout time.Duration) (service.InboxPage, error)
@@ -123,6 +124,8 @@ type Log struct {
 	tracker      positionTracker
 	assignments  assignmentTable
 	evictor      evictor
+	// maydayOutlines has every mayday that an incident has had.
+	maydayOutlines map[message.ID]fold.MaydayOutline
 }
 
 // New returns a log that is empty until Run has loaded it.
@@ -132,6 +135,7 @@ func New(handheld Handheld, logger *slog.Logger) *Log {
 		wakeups: make(chan struct{}, 1), refreshRequests: make(chan chan error), unreadableIDs: make(chan []string, 1), loaded: make(chan struct{}), changed: make(chan struct{}),
 		ground: groundMap{shown: &coverage.Map{}, withdrawnJobs: jobSet{}, redrawRequests: make(chan struct{}, 1), redrawn: make(chan struct{}, 1)},
 		index:  newIndex(), unwritten: map[string]store.Operation{}, tracker: newPositionTracker(), assignments: assignmentTable{},
+		maydayOutlines: map[message.ID]fold.MaydayOutline{},
 	}
 }
 

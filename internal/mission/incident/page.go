@@ -278,7 +278,7 @@ func (l *Log) storeRebuiltPages(ctx context.Context) {
 
 // rebuildPages returns the contents of pages. With marksCurrent it also fills in their isCurrent.
 func (l *Log) rebuildPages(ctx context.Context, pages []*pageOutline, marksCurrent bool) ([][]byte, error) {
-	contents := make([][]byte, len(pages))
+	contents, hasDamage := make([][]byte, len(pages)), false
 	err := l.handheld.VisitRecords(ctx, findingPrefix, func(stored service.Record) error {
 		if errors.Is(stored.Err, store.ErrUnreadable) {
 			return stored.Err
@@ -289,9 +289,14 @@ func (l *Log) rebuildPages(ctx context.Context, pages []*pageOutline, marksCurre
 					pages[index].isCurrent[record.Revision%pageEntryCount/64] |= 1 << (record.Revision % 64)
 				}
 			}
+		} else {
+			hasDamage = true
 		}
 		return nil
 	})
+	if err == nil && hasDamage { // no index may list that finding now
+		err = l.handheld.ReportAllEvents(ctx)
+	}
 	for index := range contents {
 		contents[index] = append([]byte{}, contents[index]...)
 	}

@@ -30,6 +30,7 @@ type refold struct {
 	previous    map[string]*fold.Incident // by ID
 	// damaged holds the entries of the incidents whose records are lost.
 	damaged []*entry
+	lost    []fold.MaydayOutline // of the maydays whose events are damaged
 	cells   map[string][]cellEntry
 	current []*fold.Incident
 	reports map[string]service.PositionReport // nil until it is needed
@@ -139,6 +140,7 @@ func (r *refold) run() error {
 // readEvents reads the requested events, and the incidents that they were part of.
 func (r *refold) readEvents() error {
 	records, err := r.handheld.ReadEvents(r.ctx, r.pendingIDs)
+	soughtIDs := r.pendingIDs
 	r.pendingIDs = nil
 	var keys, ids []string
 	for _, record := range records {
@@ -158,7 +160,7 @@ func (r *refold) readEvents() error {
 				ids = append(ids, open.id)
 			}
 		case record.Kind == event.KindAction && !record.Has(event.Batch):
-			keys = append(keys, event.FormatIDs(record.Names)...)
+			keys, soughtIDs = append(keys, event.FormatIDs(record.Names)...), append(soughtIDs, record.Names...)
 			// While a root is damaged, its key may resolve to its stored incident instead of the reference.
 			if len(record.Names) > 0 && r.index.byID[fold.ReferencePrefix+record.Names[0].String()] != nil {
 				ids = append(ids, fold.ReferencePrefix+record.Names[0].String())
@@ -180,7 +182,7 @@ func (r *refold) readEvents() error {
 			ids = append(ids, id)
 		}
 	}
-	return cmp.Or(r.addIncidents(namedIDs, true), r.addIncidents(ids, false))
+	return cmp.Or(r.addIncidents(namedIDs, true), r.addIncidents(ids, false), r.addLostMaydays(soughtIDs))
 }
 
 // addIncidents makes the stored incidents of ids part of the refold. isListed is set if an index says that they exist.
@@ -231,8 +233,9 @@ func isSameIncident(previous, current *fold.Incident) bool {
 func (r *refold) listChanges() (changed, removed []*fold.Incident) {
 	isCurrent := map[string]bool{}
 	current := r.current
-	for _, damaged := range fold.FoldDamaged(r.viewpoint, r.events, slices.Collect(maps.Values(r.previous))) {
-		current = append(slices.DeleteFunc(slices.Clone(current), damaged.Supersedes), damaged)
+	damaged := fold.FoldDamaged(r.viewpoint, r.events, slices.Collect(maps.Values(r.previous)))
+	for _, record := range append(damaged, r.foldLostMaydays(damaged)...) {
+		current = append(slices.DeleteFunc(slices.Clone(current), record.Supersedes), record)
 	}
 	for _, record := range current {
 		previous := r.previous[record.ID]
@@ -326,6 +329,7 @@ func (r *refold) storeIncident(record *fold.Incident, pages pageSet) {
 			r.put(rootPrefix+key, []byte(record.ID))
 		}
 	}
+	r.storeMaydayOutlines(record)
 	r.cacheRecord(record)
 }
 

@@ -28,6 +28,7 @@ const (
 	pagePrefix          = "view/page/"     // a page's number: its entries; see page.go
 	outlinePrefix       = "view/outline/"  // a page's number: its pageOutline
 	groundPrefix        = "view/ground/"   // event ID: a storedGround
+	maydayPrefix        = "view/mayday/"   // a fold.MaydayOutline in JSON: empty; see lost_mayday.go
 	teamDependentPrefix = "view/team/"     // event ID: empty; see fold.ListTeamDependents
 )
 
@@ -163,12 +164,16 @@ func (l *Log) loadRecords(ctx context.Context) error {
 	l.mutex.Lock()
 	l.index.changeCount, l.ground.footprintCount = max(l.index.changeCount, loaded.ChangeCount), loaded.FootprintCount
 	l.mutex.Unlock()
+	if err = l.loadMaydayOutlines(ctx); err != nil {
+		return err
+	}
 	var damagedIDs []string
 	err = l.handheld.VisitRecords(ctx, residentPrefix, func(stored service.Record) error {
 		if record := decodeIncident(stored.Value); record != nil {
 			l.mutex.Lock()
 			l.index.changeCount = max(l.index.changeCount, record.Revision)
 			l.index.setEntry(newEntry(record, l.viewpoint), record.Revision)
+			l.storeMaydayOutlines(record) // an earlier release has stored none
 			l.mutex.Unlock()
 			l.watchIncident(record, false)
 		} else {
@@ -179,8 +184,19 @@ func (l *Log) loadRecords(ctx context.Context) error {
 	if err == nil {
 		err = l.loadOutlines(ctx)
 	}
+	if err == nil && damagedIDs != nil { // nothing else lists the further sightings of a damaged finding
+		err = l.handheld.ReportAllEvents(ctx)
+	}
+	l.mutex.Lock()
+	for _, id := range damagedIDs {
+		l.delete(residentPrefix + id) // its incident may now have another ID, or be on a page
+	}
+	l.mutex.Unlock()
 	for index := 0; err == nil && index < len(damagedIDs); index++ {
 		err = l.refoldIncident(ctx, damagedIDs[index])
+	}
+	if err == nil {
+		err = l.refoldUnlistedMaydays(ctx)
 	}
 	if err == nil && !hasSummary {
 		err = l.importRecords(ctx)

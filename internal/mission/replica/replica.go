@@ -174,10 +174,7 @@ func New(config Config) *Replica {
 			r.enqueue(input{record: own.Record, isOwn: true})
 		}
 	}
-	if config.Store.HasLostWrites() {
-		r.scrub.reportsAll = true
-		r.startScrub()
-	}
+	r.recoverScrub()
 	return r
 }
 

@@ -9,6 +9,10 @@ import (
 	"github.com/vuhara/swarmnet/internal/store"
 )
 
+// scrubKey exists while a scrub is unfinished, and holds its reportsAll. A scrub deletes a lost event before the items of
+// that event, so no read would find the damage again after a restart between the two.
+const scrubKey = "mission/scrub"
+
 // scrubber restores the links and sets after disk damage. It indexes every intact event again, and removes each lost
 // one from its sets, so that a peer supplies it.
 type scrubber struct {
@@ -16,7 +20,18 @@ type scrubber struct {
 	nextKey   string
 	// reportsAll is set if the subscriber may have lost records too, and must fold every event again.
 	reportsAll bool
+	isRepeated bool // reportsAll was set after its beginning, so another one follows
 	lostCount  int
+}
+
+// recoverScrub starts a scrub if the last run has left one unfinished, or has lost records together with their keys.
+func (r *Replica) recoverScrub() {
+	value, err := r.config.Store.Get(scrubKey)
+	isUnfinished := !errors.Is(err, store.ErrNotFound)
+	r.scrub.reportsAll = r.config.Store.HasLostWrites() || isUnfinished && (err != nil || wire.NewReader(value).Bool())
+	if isUnfinished || r.scrub.reportsAll {
+		r.startScrub()
+	}
 }
 
 // reportDamage is called with each transaction that has ended.
@@ -26,9 +41,21 @@ func (r *Replica) reportDamage(t *transaction) {
 	}
 }
 
+// ReportAllEvents gives the subscriber a change for every event, also across a restart that follows the next Flush.
+func (r *Replica) ReportAllEvents() {
+	r.scrub.reportsAll, r.scrub.isRepeated = true, r.scrub.isRunning
+	r.startScrub()
+	r.markScrub()
+}
+
+func (r *Replica) markScrub() {
+	r.unwritten.Set(scrubKey, store.Operation{Key: scrubKey, Value: wire.Buffer(nil).Bool(r.scrub.reportsAll)})
+}
+
 func (r *Replica) startScrub() {
 	if !r.scrub.isRunning {
 		r.scrub.isRunning, r.scrub.nextKey = true, eventPrefix
+		r.markScrub()
 		r.config.After(0, r.continueScrub)
 	}
 }
@@ -59,7 +86,7 @@ func (r *Replica) continueScrub() {
 			}
 		}
 		for _, key := range keys {
-			t.scrubKey(key)
+			t.scrubRecord(key)
 		}
 	}, done: func() {
 		switch {
@@ -78,7 +105,7 @@ func (r *Replica) continueScrub() {
 	}})
 }
 
-func (t *transaction) scrubKey(key string) {
+func (t *transaction) scrubRecord(key string) {
 	if _, item, isItem := parseItemKey(key); isItem {
 		if t.getEventOrTombstone(event.ReadID(wire.NewReader([]byte(item.ID)))) == nil {
 			t.delete(key)
@@ -97,7 +124,13 @@ func (t *transaction) scrubKey(key string) {
 }
 
 func (r *Replica) finishScrub() {
-	r.scrub.isRunning, r.scrub.reportsAll = false, false
+	r.scrub.isRunning, r.scrub.reportsAll, r.scrub.isRepeated = false, r.scrub.isRepeated, false
+	if r.scrub.reportsAll {
+		r.startScrub()
+	} else {
+		r.unwritten.Set(scrubKey, store.Operation{Key: scrubKey, Delete: true})
+		r.scheduleWrite(writeDelay)
+	}
 	if r.scrub.lostCount > 0 {
 		for _, post := range r.config.GetRoster().ListCommandPosts() {
 			r.schedule(post, 0)

@@ -260,7 +260,7 @@ func (h *history) runOperation(index int) {
 	case kind < 95:
 		h.publishRoster()
 	case kind < 98:
-		h.damageOwnMayday(rescuer)
+		h.damageOwnMayday(rescuer, index%2 == 0)
 	case kind < 101:
 		anybody.applyChange(func() { anybody.writeErr = pickItem(h.random, []error{nil, store.ErrFull}) })
 	case kind < 103: // the handheld sends before any repair, with a clock that is behind
@@ -294,11 +294,28 @@ func (h *history) recordSentMessages(operationIndex int) {
 }
 
 // damageOwnMayday damages the record of the latest mayday of sender that every handheld has, and lets sender find that.
-func (h *history) damageOwnMayday(sender *commandPost) {
+// With includesIncidents it also damages the incidents and restarts sender, which must still show that mayday if it was open.
+func (h *history) damageOwnMayday(sender *commandPost, includesIncidents bool) {
 	for _, sent := range slices.Backward(h.roots) {
 		key := getEventKey(sent.id)
 		if sent.isMayday && sent.id.Sender.ID == sender.self && !slices.ContainsFunc(h.listNodes(), func(p *commandPost) bool { return p.listKeys(key) == nil }) {
-			sender.setRecordError(key, store.ErrCorrupt)
+			isShownOpen := func() bool {
+				return slices.ContainsFunc(listAllIncidents(sender, sent.phone), func(record *fold.Incident) bool {
+					return record.IsOpen() && slices.Contains(record.MessageIDs, sent.id.String())
+				})
+			}
+			isWritten := false
+			sender.applyChange(func() { isWritten = sender.writeErr == nil })
+			if includesIncidents && isWritten {
+				connected := h.radio.Swap(nil)
+				time.Sleep(2 * time.Second) // ends the repairs and the writes
+				wasOpen := isShownOpen()
+				h.damageIncidents(sender, key)
+				require.True(h.t, !wasOpen || isShownOpen(), "%s hides the damaged mayday %s", sender.self, sent.id)
+				h.radio.Store(connected)
+			} else {
+				sender.setRecordError(key, store.ErrCorrupt)
+			}
 			require.NoError(h.t, sender.log.RequestCatchUp(h.t.Context()))
 			return
 		}

@@ -9,9 +9,9 @@ import (
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/mission/event"
+	"github.com/vuhara/swarmnet/internal/mission/fold"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/store"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 )
 
 func TestMaydayThatAPeerSuppliesAgainIsNotCancelled(t *testing.T) {
@@ -131,8 +131,8 @@ func TestRestartKeepsWhatFollowedALostDisk(t *testing.T) {
 	})
 }
 
-func TestKnownIssueRestartForgetsACancellationAfterALostDisk(t *testing.T) {
-	knownissue.Expect(t, "this history equals one in which the mayday is later than the cancellation")
+// This history equals one in which the mayday is later than the cancellation, so no handheld may end it.
+func TestCancellationThatARestartLeavesUnorderedIsShownEverywhere(t *testing.T) {
 	runMission(t, func(m *mission) {
 		sender := m.nodes[1]
 		m.send(sender, "", client.Mayday{Text: "trapped"}, allHands)
@@ -141,8 +141,46 @@ func TestKnownIssueRestartForgetsACancellationAfterALostDisk(t *testing.T) {
 		m.send(sender, "", client.Mayday{Cancel: true}, allHands)
 		m.restart(sender)
 		m.deliverAll()
+		for _, p := range m.listNodes() {
+			records := p.listIncidents("status=open")
+			require.Len(m.t, records, 1, p.self.String())
+			require.Equal(m.t, []string{fold.UnorderedCancellationWarning}, records[0].Warnings, p.self.String())
+		}
+		m.send(sender, "", client.Mayday{Cancel: true}, allHands)
+		m.deliverAll()
 		m.requireNothingOpen(m.listNodes()...)
 	})
+}
+
+func TestMaydayWithAKnownOrderHasNoWarning(t *testing.T) {
+	for name, sendEvents := range map[string]func(m *mission, sender *commandPost){
+		"the sender repeats it after the unordered cancellation": func(m *mission, sender *commandPost) {
+			m.eraseDisk(sender)
+			m.send(sender, "", client.Mayday{Cancel: true}, allHands)
+			m.restart(sender)
+			m.deliverAll()
+		},
+		"the cancellation has ended another one, and the clock is behind": func(m *mission, sender *commandPost) {
+			m.send(sender, "", client.Mayday{Cancel: true}, allHands)
+			m.deliverAll()
+			m.clockSteps[sender.self] = -time.Hour
+			m.eraseDisk(sender)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runMission(t, func(m *mission) {
+				sender := m.nodes[1]
+				m.send(sender, "", client.Mayday{Text: "first"}, allHands)
+				m.deliverAll()
+				sendEvents(m, sender)
+				m.send(sender, "", client.Mayday{Text: "second"}, allHands)
+				m.deliverAll()
+				records := m.nodes[0].listIncidents("status=open")
+				require.Len(m.t, records, 1)
+				require.Empty(m.t, records[0].Warnings)
+			})
+		})
+	}
 }
 
 // restoreIDKey holds the store.Store.GetRestoreID of a process.

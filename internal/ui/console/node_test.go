@@ -324,6 +324,12 @@ func (p *commandPost) AskEverybody(context.Context) error {
 	return nil
 }
 
+func (p *commandPost) ReportAllEvents(context.Context) error {
+	defer p.lockState()()
+	p.process.replica.ReportAllEvents()
+	return nil
+}
+
 func (p *commandPost) SendEvent(_ context.Context, request message.Request, options replica.Options) (message.Status, error) {
 	defer p.lockState()()
 	return p.send(request, options)

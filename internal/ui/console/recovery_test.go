@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -359,4 +360,34 @@ func TestPostAssignsAndClosesADamagedMayday(t *testing.T) {
 		require.Len(m.t, records, 1)
 		require.Equal(m.t, []string{ids[0], ids[2]}, records[0].MessageIDs)
 	})
+}
+
+// No action names the later sighting, so only the damaged record of the finding lists it.
+func TestDamagedFindingKeepsEverySighting(t *testing.T) {
+	for name, prefixes := range map[string][]string{"answered": {"view/incident/"}, "on a page": {"view/finding/", indexPagePrefix}} {
+		t.Run(name, func(t *testing.T) {
+			runMission(t, func(m *mission) {
+				p := m.nodes[1]
+				ids := []string{m.send(p, "", newFinding("a", "", 0, 0.9))}
+				if m.deliverAll(); name == "answered" {
+					m.respond(m.nodes[0], ids[0], client.ResponseAcknowledged, "")
+					m.deliverAll()
+				}
+				ids = append(ids, m.send(p, "", newFinding("b", "", 1, 0.9)))
+				m.deliverAll()
+				p.stop()
+				for _, prefix := range prefixes {
+					require.NotEmpty(m.t, p.listKeys(prefix))
+					p.setRecordError(prefix, store.ErrCorrupt)
+				}
+				m.restart(p)
+				p.listIncidents("")
+				m.settle(time.Second)
+				records := p.listIncidents("")
+				require.Len(m.t, records, 1)
+				require.Equal(m.t, ids, records[0].MessageIDs)
+				require.Equal(m.t, 1, p.getAlerts("").OpenSurvivorCount)
+			})
+		})
+	}
 }

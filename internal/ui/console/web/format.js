@@ -42,7 +42,8 @@ export function formatTitle(incident) {
 export function formatText(incident) {
   const { kind, text = "", latest_text: latest = text } = incident;
   const earlierCount = text.split("\n").length - latest.split("\n").length;
-  if (kind !== "survivor") return earlierCount > MAX_EARLIER_LINES ? `${latest}\n(${earlierCount} earlier lines are in the details)` : text;
+  const shownText = earlierCount > MAX_EARLIER_LINES ? `${latest}\n(${earlierCount} earlier lines are in the details)` : text;
+  if (kind !== "survivor") return [shownText, ...(incident.warnings ?? [])].filter(Boolean).join("\n");
   return joinParts(formatProbability(incident), formatSender(incident), incident.name, ...(incident.warnings ?? []));
 }
 

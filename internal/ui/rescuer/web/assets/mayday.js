@@ -10,7 +10,7 @@ import { discardUnsent, listUnsent, loadAcceptedMaydayIDs, sendMessage } from ".
 import { createResponses } from "./responses.js";
 import { Poller, state } from "./state.js";
 import { loadValue } from "./storage.js";
-import { createLabel } from "./widgets.js";
+import { createLabel, createWarnings } from "./widgets.js";
 
 // Leaves space for the position and the order fields in the 4 KiB of a message to all hands.
 const MAX_TEXT_BYTES = 3000;
@@ -79,6 +79,7 @@ export function createOwnMaydayBanner() {
       isRejected && createNode("button.danger", { click: () => sendMayday(mayday?.data ?? {}, mayday?.known_mayday_ids) }, "Retry"),
       !isRejected && !isCancel && createNode("button", { click: async () => await askConfirmation("Cancel your mayday?") && cancelMayday() }, "I am safe")),
     isMaydayUnanswered() && !incident?.actions?.length && createLabel({ style: "waiting", text: "Command post: Not acknowledged" }),
+    !isCancel && createWarnings(incident?.warnings),
     createResponses(incident && isMaydayUnanswered() ? { ...incident, status: "new" } : incident),
     mayday && !isCancel && formatMissing(mayday) && createNode("p.muted", {}, formatMissing(mayday)));
 }
