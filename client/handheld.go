@@ -50,6 +50,9 @@ type Status struct {
 	IsRevoked   bool              `json:"revoked"`
 	Faults      map[string]string `json:"faults,omitempty"`      // the description of each present fault, by name
 	Limitations []string          `json:"limitations,omitempty"` // what the radio runs without
+	Versions    Versions          `json:"versions"`
+	// Unreadable counts, by cause, the packets and records that the handheld has ignored since its start because it could not decode them.
+	Unreadable map[string]uint64 `json:"unreadable,omitempty"`
 }
 
 // StatusList is the body of the listing of a process's handhelds.

@@ -59,6 +59,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 ## Network
 
 - [Link transport](link-transport.md)
+- [Frozen formats and the mission's version](versions.md)
 - [Link prediction](prediction.md)
 - [Link-state, position-based forwarding or flooding](routing.md)
 - [Routing without positions](distance-vector.md)
@@ -462,7 +463,7 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [The throttle undercut its guaranteed rate on a slow mesh](bugs/bug-new-throttle-on-slow-mesh.md)
 - [New traffic starves the repair of acknowledged items](bugs/bug-new-traffic-starves-repair.md)
 - [Two cards at one mount point shared a batch](bugs/bug-new-two-cards-share-a-batch.md)
-- [Old and new devices form two networks in an upgrade (open)](bugs/bug-new-two-networks-in-an-upgrade.md)
+- [Old and new devices form two networks in an upgrade](bugs/bug-new-two-networks-in-an-upgrade.md)
 - [Two posts overwrote each other's updates](bugs/bug-new-two-responsible-posts.md)
 - [An incident for two teams reached the post](bugs/bug-new-two-team-incident-reaches-post.md)
 - [A full inbox deleted the messages of a phone that was not paired](bugs/bug-new-unpaired-phone-message-deleted.md)

@@ -37,7 +37,7 @@ func (m *recordedMission) requireRefusedRestore(source, expectedText string) {
 // restoreInSecondMission returns a mission with the same keys, in which only the node id has data, from the backup at source.
 func (m *recordedMission) restoreInSecondMission(t *testing.T, source, id string) *recordedMission {
 	addresses := loopback.ReserveAddresses(t, 7)
-	second := &recordedMission{m.swarmnetRunner, addresses[:3], addresses[3:]}
+	second := &recordedMission{m.swarmnetRunner, addresses[:3], addresses[3:], map[string]*exec.Cmd{}}
 	second.directory = t.TempDir()
 	require.NoError(t, os.Symlink(m.getPath("mission"), second.getPath("mission")))
 	require.Contains(t, second.runSuccessfully("restore", m.getPath(source), "data/"+id), "Restored")

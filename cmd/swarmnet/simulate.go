@@ -29,11 +29,11 @@ const interruptTimeout = time.Second
 // simulateOptions are the flags of the simulate command.
 type simulateOptions struct {
 	*scenarioFlags
-	outputDirectory, profilePath string
-	seedCount                    uint64
-	workerCount                  int
-	printsLog, printsCounters    bool
-	isOverload, hasWiFi          bool
+	outputDirectory, profilePath   string
+	seedCount                      uint64
+	workerCount                    int
+	printsLog, printsCounters      bool
+	isOverload, hasWiFi, isUpgrade bool
 }
 
 func init() {
@@ -62,7 +62,9 @@ It exits with status 1 if a promise is broken.`,
 	flags.IntVar(&options.workerCount, "workers", min(4, runtime.GOMAXPROCS(0)), "number of cores to use; it does not affect the outcome")
 	flags.BoolVar(&options.isOverload, "overload", false, "run overload trials instead of fault trials")
 	flags.BoolVar(&options.hasWiFi, "wifi", false, "run the fault trials on the Wi-Fi model")
+	flags.BoolVar(&options.isUpgrade, "upgrade", false, "run the fault trials during a rolling upgrade to a release with other formats")
 	command.MarkFlagsMutuallyExclusive("overload", "wifi")
+	command.MarkFlagsMutuallyExclusive("overload", "upgrade")
 	flags.BoolVar(&options.printsLog, "log", false, "print every fault, client event and audit record of one fault trial, or the scenario of one overload trial")
 	flags.BoolVar(&options.printsCounters, "counters", false, "print the sum of the nodes' counters")
 	flags.StringVar(&options.profilePath, "cpu-profile", "", "file for a pprof CPU profile")
@@ -103,7 +105,7 @@ func (o *simulateOptions) runCommand(arguments []string) (err error) {
 func (o *simulateOptions) validate(hasScenario bool) error {
 	excluded, cause := []string{"out", "duration", "job-rate", "message-rate", "set"}, "needs a SCENARIO argument"
 	if hasScenario {
-		excluded, cause = []string{"seeds", "log", "overload", "wifi"}, "applies to random trials, which take no SCENARIO argument"
+		excluded, cause = []string{"seeds", "log", "overload", "wifi", "upgrade"}, "applies to random trials, which take no SCENARIO argument"
 	}
 	for _, name := range excluded {
 		if o.command.Flags().Changed(name) {
@@ -156,6 +158,12 @@ func (o *simulateOptions) runTrials() error {
 	debug.SetGCPercent(800) // The live heap of a fault trial is tiny.
 	if o.hasWiFi {
 		runTrial, replayFlags = simulator.RunWiFiTrial, []string{"--wifi"}
+	}
+	if o.isUpgrade {
+		replayFlags = append(replayFlags, "--upgrade")
+		runTrial = func(seed uint64, log io.Writer) simulator.TrialResult {
+			return simulator.RunUpgradeTrial(seed, log, o.hasWiFi)
+		}
 	}
 	if o.isOverload {
 		debug.SetGCPercent(200)

@@ -30,10 +30,11 @@ const upgradeTimeout = 90 * time.Second
 type recordedMission struct {
 	swarmnetRunner
 	droneAddresses, handheldAddresses []string
+	commands                          map[string]*exec.Cmd // the latest of each node
 }
 
 func openRecordedMission(t *testing.T, archivePath string) *recordedMission {
-	m := &recordedMission{swarmnetRunner: newSwarmnetRunner(t, "")}
+	m := &recordedMission{swarmnetRunner: newSwarmnetRunner(t, ""), commands: map[string]*exec.Cmd{}}
 	output, err := exec.Command("tar", "-xzf", archivePath, "--no-same-owner", "-C", m.directory).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	addresses := loopback.ReserveAddresses(t, 7)
@@ -52,6 +53,7 @@ func (m *recordedMission) startNode(subcommand, id, keys string) {
 	command := m.newCommand(subcommand, "--config", id+".yaml")
 	command.Stderr, command.Env = log, append(command.Env, client.ProfileVariable+"="+m.getPath(id+".profile"))
 	require.NoError(m, command.Start())
+	m.commands[id] = command
 	m.Cleanup(func() { _, _ = command.Wait(), log.Close() })
 }
 
@@ -82,13 +84,17 @@ func sendRequest(method, url, token string) ([]byte, error) {
 	return io.ReadAll(response.Body)
 }
 
+func (m *recordedMission) getMonitorAddress(id string) string {
+	return m.waitForMatch(`metrics and health.*"address":"([^"]+)"`, func() ([]byte, error) { return os.ReadFile(m.getPath(id + ".log")) })
+}
+
 // startDrone returns a function that reads the number of the drone's copies.
 func (m *recordedMission) startDrone(index int) (countCopies func() int) {
 	id := fmt.Sprint("d", index)
 	m.startNode("drone", id, fmt.Sprintf("monitor: 127.0.0.1:0\nradio: {listen: %s, mesh_peers: [%s], access_peers: [%s]}\n"+
 		"job_kinds: [{kind: echo, command: [tee, %q]}]",
 		m.droneAddresses[index], strings.Join(m.droneAddresses, ", "), strings.Join(m.handheldAddresses, ", "), m.getPath("echo.txt")))
-	address := m.waitForMatch(`metrics and health.*"address":"([^"]+)"`, func() ([]byte, error) { return os.ReadFile(m.getPath(id + ".log")) })
+	address := m.getMonitorAddress(id)
 	return func() int {
 		count, err := strconv.Atoi(m.waitForMatch(`\nswarmnet_copies (\d+)`, func() ([]byte, error) { return fetchBody("http://"+address+"/metrics", "") }))
 		require.NoError(m, err)

@@ -156,6 +156,7 @@ func (s *droneSupervisor) getSample(ctx context.Context) (sample mesh.Sample, er
 			"stored_bytes":       float64(snapshot.StoredBytes),
 			"revoked_devices":    float64(s.keyring.GetRevocationCount()),
 		}}
+		sample.Versions, sample.Unreadable = s.environment.Versions, maps.Clone(s.environment.Unreadable)
 		if s.vehicle != nil && s.vehicle.GetBatteryPercent() >= 0 {
 			sample.Gauges["battery_percent"] = float64(s.vehicle.GetBatteryPercent())
 		}

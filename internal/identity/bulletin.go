@@ -16,9 +16,12 @@ const (
 	bulletinRevocation
 	bulletinGroupKey
 	bulletinTeamChange
+	bulletinVersion
+	// A later release may add kinds up to maxBulletinKind. The first byte of a signed roster is higher.
+	maxBulletinKind = 0x3f
 )
 
-// MaxBulletinBytes is the upper bound of the length of a signed enrollment, revocation or team change.
+// MaxBulletinBytes is the upper bound of the length of any signed bulletin but a key bulletin.
 const MaxBulletinBytes = 320
 
 // MaxBulletinCount is the number of enrollments, revocations and team changes that a mission may have.
@@ -72,6 +75,14 @@ func (a *Authority) Revoke(id mesh.NodeID) []byte {
 func (a *Authority) ChangeTeam(id mesh.NodeID, revision int, team string) []byte {
 	return appendSignature(a.signingKey, wire.Buffer{bulletinTeamChange}.Node(id).Size(revision).Text(team))
 }
+
+// SetVersion returns the bulletin that gives the mission version. Of all such bulletins, the highest revision holds.
+func (a *Authority) SetVersion(revision, version int) []byte {
+	return appendSignature(a.signingKey, wire.Buffer{bulletinVersion}.Size(revision).Size(version))
+}
+
+// IsUnknownBulletin reports whether the verified bulletin signed is of a later release, so that it has no effect in this one.
+func IsUnknownBulletin(signed []byte) bool { return signed[0] > bulletinVersion }
 
 // IsRevocation reports whether the verified bulletin signed revokes a device.
 func IsRevocation(signed []byte) bool { return signed[0] == bulletinRevocation }

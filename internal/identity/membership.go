@@ -23,6 +23,7 @@ type Membership struct {
 	revocations map[mesh.NodeID][]byte
 	teamChanges map[mesh.NodeID]teamChange // the latest
 	teamHistory []Device                   // the ID and the team of each change
+	version     versionChange              // the latest
 
 	keyEpoch        int
 	keyBulletins    []KeyBulletin
@@ -40,8 +41,13 @@ type teamChange struct {
 	team     string
 }
 
-// ApplyBulletin verifies and applies a signed enrollment, revocation, team change or key bulletin. It reports whether
-// the bulletin was new.
+type versionChange struct {
+	revision int // from 1
+	version  int
+}
+
+// ApplyBulletin verifies and applies a signed bulletin, and reports whether it was new. One of a kind that a later
+// release has added is only kept, so that it reaches the nodes that understand it and delays no other.
 func (m *Membership) ApplyBulletin(signed []byte) (isNew bool, err error) {
 	if m.applied[string(signed)] {
 		return false, nil
@@ -56,6 +62,7 @@ func (m *Membership) ApplyBulletin(signed []byte) (isNew bool, err error) {
 	reader := wire.NewReader(body)
 	var certificate Certificate
 	var change teamChange
+	var version versionChange
 	kind := reader.Byte()
 	switch kind {
 	case bulletinEnrollment:
@@ -64,8 +71,14 @@ func (m *Membership) ApplyBulletin(signed []byte) (isNew bool, err error) {
 		certificate.ID = reader.Node()
 	case bulletinTeamChange:
 		certificate.ID, change = reader.Node(), teamChange{reader.Size(), normalizeDeviceName(reader.Text())}
+	case bulletinVersion:
+		if version = (versionChange{reader.Size(), reader.Size()}); version.version < mesh.FirstVersion {
+			reader.Fail()
+		}
 	default:
-		return false, fmt.Errorf("unknown bulletin kind %d", kind)
+		if kind == 0 || kind > maxBulletinKind || len(signed) > MaxBulletinBytes {
+			return false, fmt.Errorf("unknown bulletin kind %d", kind)
+		}
 	}
 	if reader.Err() != nil {
 		return false, reader.Err()
@@ -78,6 +91,12 @@ func (m *Membership) ApplyBulletin(signed []byte) (isNew bool, err error) {
 	m.applied[string(signed)], m.bulletins = true, append(m.bulletins, signed)
 	_, isTaken := m.findCertificate(certificate.ID)
 	switch {
+	case IsUnknownBulletin(signed):
+	case kind == bulletinVersion:
+		// Of two bulletins with one revision, the lower version excludes fewer devices.
+		if cmp.Or(cmp.Compare(version.revision, m.version.revision), cmp.Compare(m.version.version, version.version)) > 0 {
+			m.version = version
+		}
 	case kind == bulletinTeamChange:
 		// Diverged copies of the authority may sign one revision twice. All nodes then select the same team.
 		latest := m.teamChanges[certificate.ID]
@@ -93,6 +112,9 @@ func (m *Membership) ApplyBulletin(signed []byte) (isNew bool, err error) {
 	}
 	return true, nil
 }
+
+// GetMissionVersion returns the version that selects the formats which are not frozen.
+func (m *Membership) GetMissionVersion() int { return max(m.version.version, mesh.FirstVersion) }
 
 // ListTeamHistory returns, for each device that has changed teams, every team that it was ever in.
 func (m *Membership) ListTeamHistory() map[mesh.NodeID][]string {

@@ -57,7 +57,7 @@ func (r *Registry) ImportBulletins(bulletins [][]byte) (changes []string, err er
 	if conflicting, err := r.checkEnrollments(&swarm); err != nil {
 		return nil, errors.Join(err, r.reissueGroupKey(&swarm, conflicting))
 	}
-	previous := map[mesh.NodeID]Device{}
+	previous, previousVersion := map[mesh.NodeID]Device{}, r.GetMissionVersion()
 	for member := range r.All() {
 		previous[member.ID] = member.Device
 	}
@@ -78,7 +78,11 @@ func (r *Registry) ImportBulletins(bulletins [][]byte) (changes []string, err er
 		err = fmt.Errorf("the handheld has the group key after %d revoked handhelds, but it and %s have only %d revocations: publish again once it has been in contact with the swarm",
 			swarm.keyEpoch, r.directory, epoch)
 	}
-	return r.describeChanges(previous), err
+	changes = r.describeChanges(previous)
+	if version := r.GetMissionVersion(); version != previousVersion {
+		changes = append(changes, fmt.Sprintf("the mission has version %d, and not %d", version, previousVersion))
+	}
+	return changes, err
 }
 
 // checkEnrollments refuses the directory's enrollments whose ID or callsign swarm has given to another device.
@@ -114,7 +118,7 @@ func (r *Registry) checkEnrollments(swarm *Membership) (conflicting [][]byte, er
 // listUnpublished returns the enrollment, team changes and revocation of id that swarm lacks.
 func (r *Registry) listUnpublished(id mesh.NodeID, swarm *Membership) [][]byte {
 	return slices.DeleteFunc(slices.Clone(r.bulletins), func(signed []byte) bool {
-		return wire.NewReader(signed[1:]).Node() != id || swarm.applied[string(signed)]
+		return signed[0] >= bulletinVersion || wire.NewReader(signed[1:]).Node() != id || swarm.applied[string(signed)]
 	})
 }
 

@@ -108,6 +108,19 @@ func (r *Registry) ChangeTeam(id mesh.NodeID, team string) error {
 	return err
 }
 
+// SetVersion signs and saves a bulletin that gives the mission version, unless it has that version.
+func (r *Registry) SetVersion(version int) error {
+	if version == r.GetMissionVersion() {
+		return nil
+	}
+	authority, err := r.loadAuthority()
+	if err := cmp.Or(err, r.checkChangeCount(1)); err != nil {
+		return err
+	}
+	_, err = r.publishBulletin(authority, authority.SetVersion(r.version.revision+1, version), func(mesh.NodeID) bool { return false })
+	return err
+}
+
 // Revoke excludes id from the mission and returns the path of the bulletin. For a handheld, that file also
 // has the next group key of the others.
 func (r *Registry) Revoke(id mesh.NodeID) (string, error) {

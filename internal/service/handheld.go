@@ -56,6 +56,8 @@ type Status struct {
 	IsRecovering     bool
 	Faults           map[string]string
 	Limitations      []string
+	Versions         mesh.Versions
+	Unreadable       mesh.Counters
 }
 
 func newHandheld(service *Service, member Member) *Handheld {
@@ -138,6 +140,8 @@ func (u User) getStatus() Status {
 		Faults:           maps.Clone(h.member.Environment.Faults),
 		ScanCoreCount:    h.service.config.LocalScanners.getCoreCount(),
 		Limitations:      h.member.Environment.Limitations,
+		Versions:         h.member.Environment.Versions,
+		Unreadable:       maps.Clone(h.member.Environment.Unreadable),
 		OpenJobCount:     h.member.Jobs.GetOpenCount(),
 		OpenMessageCount: h.member.Messages.GetOpenCount(),
 	}

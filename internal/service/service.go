@@ -32,6 +32,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/protocol/presence"
+	"github.com/vuhara/swarmnet/internal/protocol/versions"
 	"github.com/vuhara/swarmnet/internal/store"
 )
 
@@ -102,6 +103,7 @@ type Member struct {
 	Messages    Messages
 	Attachments *attachment.Endpoint
 	Links       Links
+	Versions    *versions.Agent
 	Network     replica.Network
 	Signer      event.Signer // the handheld's own keyring
 	Navigator   geo.Navigator
@@ -118,6 +120,7 @@ func NewMember(config assembly.Config, node *assembly.Handheld) Member {
 	return Member{
 		ID: config.Environment.Self.ID, Environment: config.Environment, Jobs: node.Jobs, Messages: node.Messages,
 		Attachments: node.Attachments, Links: node.Router, Network: node.Router, Signer: node.Keyring, Navigator: config.Navigator, Store: config.Store,
+		Versions: node.Versions,
 	}
 }
 
@@ -299,10 +302,12 @@ func (s *Service) GetSample(ctx context.Context) (mesh.Sample, error) {
 			"open_jobs":         float64(jobCount),
 			"outbox_messages":   float64(messageCount),
 		}}
-		sample.Faults = map[string]string{}
+		sample.Faults, sample.Unreadable = map[string]string{}, mesh.Counters{}
 		for _, handheld := range s.handhelds {
 			maps.Copy(sample.Faults, handheld.member.Environment.Faults)
 			sample.Limitations = append(sample.Limitations, handheld.member.Environment.Limitations...)
+			sample.Versions = handheld.member.Environment.Versions
+			sample.Unreadable.Add(handheld.member.Environment.Unreadable)
 		}
 		if coveredCount == 0 {
 			sample.NotReady = "no handheld of this process has a link to a drone"

@@ -36,6 +36,10 @@ type Environment struct {
 	Faults map[string]string
 	// Limitations says what the node's radios run without. They cost speed, and are no faults. The slice is replaced, never modified.
 	Limitations []string
+	// Versions is zero in a node without a versions.Agent.
+	Versions Versions
+	// Unreadable holds this node's part of the Counters of CountUnreadable.
+	Unreadable Counters
 	// JobShedShare is the share of job offers that this drone asks handhelds not to send, because it would refuse them.
 	JobShedShare float64
 

@@ -50,6 +50,7 @@ const (
 	ProtocolDelivery
 	ProtocolRelay
 	ProtocolCourier
+	ProtocolVersions
 	ProtocolCount
 )
 

@@ -7,4 +7,6 @@ type Sample struct {
 	NotReady    string             // why the node cannot serve at present, or "" if it can
 	Faults      map[string]string  // see Environment.Faults
 	Limitations []string           // see Environment.Limitations
+	Versions    Versions
+	Unreadable  Counters // see Environment.Unreadable
 }

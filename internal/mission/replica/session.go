@@ -297,7 +297,7 @@ func (r *Replica) handlePacket(origin mesh.Peer, payload []byte) {
 		reader.Fail()
 	}
 	if reader.Err() != nil {
-		r.config.Environment.Counters["mission_malformed"]++
+		r.config.Environment.CountUnreadable("mission_malformed")
 	}
 	if current := r.repair.sessions.Get(origin.ID); current != nil {
 		r.advanceSession(current)

@@ -96,7 +96,7 @@ func (n *Network) receiveCall(packet *radio.Packet) {
 	id, cost, isFull := reader.Node(), reader.Count(maxCost), reader.Bool()
 	switch {
 	case reader.Err() != nil || !id.IsHandheld() || id.IsCamera():
-		n.countEvent("direct_malformed")
+		n.environment.CountUnreadable("direct_malformed")
 	case id == n.environment.Self.ID: // a broadcast on an IP network returns to its sender
 	case n.keyring.IsMember(id):
 		c := n.recordCandidate(id, packet, cost, isFull)

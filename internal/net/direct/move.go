@@ -40,7 +40,7 @@ func (n *Network) handleMove(from *peer, data []byte) {
 	reader := wire.NewReader(data)
 	switch channel, delay := reader.Byte(), reader.Duration(); {
 	case reader.Err() != nil || delay < 0 || delay > maxMoveDelay:
-		n.countEvent("direct_malformed")
+		n.environment.CountUnreadable("direct_malformed")
 	case (from == n.uplinkPeer || n.uplink.HopCount == 0) && n.host.FollowMove(channel, delay):
 		n.countEvent("direct_moves_followed")
 		n.sendMove(from, channel, delay)

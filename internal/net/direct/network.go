@@ -200,7 +200,7 @@ func (n *Network) handleData(class mesh.Class, data []byte) {
 	reader := wire.NewReader(data)
 	switch hopCount, destination, content := reader.Size(), reader.Node(), reader.Rest(); {
 	case reader.Err() != nil:
-		n.countEvent("direct_malformed")
+		n.environment.CountUnreadable("direct_malformed")
 	case destination == n.environment.Self.ID || destination == AnyDrone && n.uplink.HopCount == 1:
 		n.host.HandleDatagram(class, content)
 	default:
@@ -238,7 +238,7 @@ func (h *linkHandler) HandleDatagram(from *link.Neighbor, class mesh.Class, data
 	case len(data) > 0 && data[0] == kindMove:
 		n.handleMove(from.Context.(*peer), data[1:])
 	default:
-		n.countEvent("direct_malformed")
+		n.environment.CountUnreadable("direct_malformed")
 	}
 }
 

@@ -165,7 +165,7 @@ func (n *Network) handleUpdate(p *peer, data []byte) {
 	reader := wire.NewReader(data)
 	isFirst, uplink := reader.Bool(), Uplink{reader.Node(), reader.Node(), reader.Count(MaxRelayCount + 1), reader.Count(maxCost)}
 	if reader.Err() != nil || uplink != (Uplink{}) && (!uplink.Drone.IsDrone() || !uplink.Gateway.IsHandheld() || uplink.HopCount == 0 || uplink.cost == 0) {
-		n.countEvent("direct_malformed")
+		n.environment.CountUnreadable("direct_malformed")
 		return
 	}
 	if isFirst && p.hasUpdated { // the link has ended and returned at the other end only
@@ -183,7 +183,7 @@ func (n *Network) handleUpdate(p *peer, data []byte) {
 	for reader.More() {
 		id, hopCount := reader.Node(), reader.Count(maxHopCount-1)
 		if reader.Err() != nil {
-			n.countEvent("direct_malformed")
+			n.environment.CountUnreadable("direct_malformed")
 			break
 		}
 		if hopCount == 0 || id.IsHandheld() && id != n.environment.Self.ID && id != p.link.Peer.ID && len(p.hopCounts) < maxTableSize {

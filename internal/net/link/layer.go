@@ -290,8 +290,10 @@ func (l *Layer) receivePacket(packet radio.Packet) {
 			isValid = l.receiveCall(&packet)
 		case packetMeshBeacon, packetAccessBeacon:
 			isValid = l.receiveBeacon(&packet)
-		default:
+		case packetInitiation, packetResponse, packetSolicitation, packetBulletin:
 			isValid = l.handshaker.receivePacket(&packet)
+		default:
+			l.countUnknownPacket(packet.Data[0])
 		}
 	}
 	if !isValid {

@@ -13,7 +13,7 @@ import (
 // The first byte of a packet holds the protocol version in its high four bits and the packet type.
 // All integers are little-endian.
 const (
-	packetData            = 0x60 + iota // receiver index (3), packet number (4), sealed body
+	packetData            = 0x70 + iota // receiver index (3), packet number (4), sealed body
 	packetMeshBeacon                    // sender (4), key ID (4), counter (4), sealed timestamp (2), status (5) and payload
 	packetAccessBeacon                  // as packetMeshBeacon
 	packetInitiation                    // sender (4), Noise message
@@ -26,6 +26,15 @@ const (
 	packetAccessBroadcast               // the same
 	packetPiece                         // a part of a packetData or packetOverhearable; see pieces.go
 )
+
+// countUnknownPacket counts a packet by its first byte. It is unauthenticated, so it causes nothing else.
+func (l *localNode) countUnknownPacket(first byte) {
+	if first&^DirectFlag>>4 == packetData>>4 {
+		l.environment.CountUnreadable("link_unknown_packets")
+	} else {
+		l.environment.CountUnreadable("link_other_version_packets")
+	}
+}
 
 const (
 	tagBytes          = 16

@@ -225,7 +225,7 @@ func (d *directory) handleDatagram(origin mesh.Peer, payload []byte) {
 		reader.Fail()
 	}
 	if reader.Err() != nil {
-		d.environment.Counters["route_malformed"]++
+		d.environment.CountUnreadable("route_malformed")
 	}
 }
 

@@ -72,6 +72,7 @@ func (f *flooder) enqueueFlood(excluded *link.Neighbor, class mesh.Class, data [
 // hop by hop, so receivers trust the drones on the path for its origin. FloodDrones returns false if there is no
 // link, payload exceeds MaxFloodBytes or the rate limit is reached.
 func (f *flooder) FloodDrones(protocol mesh.Protocol, class mesh.Class, payload []byte) bool {
+	protocol, payload = f.forwarder.encodePayload(protocol, payload)
 	_, isRelayed := f.forwarder.relayClient.describeLink()
 	if len(payload) > MaxFloodBytes || len(f.forwarder.neighbors.layer.GetNeighbors()) == 0 && !isRelayed || !takeToken(f.originLimiter, f.forwarder.environment.Clock.Now()) {
 		f.forwarder.countEvent("route_floods_refused")
@@ -87,7 +88,7 @@ func (f *flooder) handleFlood(from *link.Neighbor, class mesh.Class, data []byte
 	reader := wire.NewReader(data[1:])
 	key, protocol, payload := floodKey{reader.Peer(), reader.Uint()}, mesh.Protocol(reader.Byte()), reader.Rest()
 	if reader.Err() != nil || len(payload) > MaxFloodBytes || from.Peer.ID.IsHandheld() && key.origin != from.Peer {
-		f.forwarder.countEvent("route_malformed")
+		f.forwarder.environment.CountUnreadable("route_malformed")
 		return
 	}
 	self := f.forwarder.environment.Self.ID

@@ -8,6 +8,7 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/wire"
+	"github.com/vuhara/swarmnet/internal/net/formats"
 	"github.com/vuhara/swarmnet/internal/net/link"
 )
 
@@ -41,6 +42,7 @@ type hop struct {
 // forwarder sends, relays and delivers unicast datagrams.
 type forwarder struct {
 	environment *mesh.Environment
+	formats     *formats.Table
 	neighbors   *neighborTable
 	role        role
 	directory   *directory // nil on a handheld
@@ -74,12 +76,21 @@ func (f *forwarder) Handle(protocol mesh.Protocol, handler mesh.Handler) {
 // GetHandler returns the handler of protocol, or nil, so that a caller can wrap it.
 func (f *forwarder) GetHandler(protocol mesh.Protocol) mesh.Handler { return f.handlers[protocol] }
 
-func (f *forwarder) deliverPayload(origin mesh.Peer, protocol mesh.Protocol, payload []byte) {
-	if protocol >= mesh.ProtocolCount || f.handlers[protocol] == nil {
+// encodePayload returns the code and the bytes of payload in the format of the mission's version. Below Router.Send and
+// FloodDrones, every mesh.Protocol is such a code.
+func (f *forwarder) encodePayload(protocol mesh.Protocol, payload []byte) (code mesh.Protocol, encoded []byte) {
+	return f.formats.EncodeDatagram(f.sealer.keyring.GetMissionVersion(), protocol, payload)
+}
+
+func (f *forwarder) deliverPayload(origin mesh.Peer, code mesh.Protocol, encoded []byte) {
+	switch protocol, payload, isReadable := f.formats.DecodeDatagram(code, encoded); {
+	case !isReadable:
+		f.environment.CountUnreadable("route_unknown_formats")
+	case f.handlers[protocol] == nil:
 		f.countEvent("route_dropped_no_handler")
-		return
+	default:
+		f.handlers[protocol](origin, payload)
 	}
-	f.handlers[protocol](origin, payload)
 }
 
 func (f *forwarder) deliverLoopback() {
@@ -273,7 +284,7 @@ func (f *forwarder) handleEnvelope(from mesh.NodeID, class mesh.Class, data []by
 	now, self := f.environment.Clock.Now(), f.environment.Self.ID
 	e, err := readEnvelope(data, f.trace[:0], now)
 	if err != nil || e.destination == 0 || e.destination != self && f.directory == nil {
-		f.countEvent("route_malformed")
+		f.environment.CountUnreadable("route_malformed")
 		return
 	}
 	if !e.isSealed() && !from.IsDrone() && from != e.origin.ID { // only a drone speaks for another node

@@ -11,6 +11,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/identity"
+	"github.com/vuhara/swarmnet/internal/net/formats"
 	"github.com/vuhara/swarmnet/internal/net/link"
 	"github.com/vuhara/swarmnet/internal/net/radio"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/virtual"
@@ -64,7 +65,7 @@ func newOfflineRouter(t testing.TB, id mesh.NodeID) offlineRouter {
 	environment := virtual.NewProcess(r.scheduler, nil, uint64(id)).NewEnvironment(id, mesh.Counters{})
 	layer, err := link.New(link.Config{Environment: environment, Keyring: keyring, Radio: r.radio})
 	require.NoError(t, err)
-	r.Router, err = New(Config{Environment: environment, Keyring: keyring, Link: layer, Navigator: stationaryNavigator{}})
+	r.Router, err = New(Config{Environment: environment, Keyring: keyring, Link: layer, Navigator: stationaryNavigator{}, Formats: formats.Release})
 	require.NoError(t, err)
 	return r
 }

@@ -49,7 +49,7 @@ func (s *relayServer) handleDatagram(origin mesh.Peer, payload []byte) {
 		reader.Fail()
 	}
 	if reader.Err() != nil {
-		s.router.countEvent("route_malformed")
+		s.router.environment.CountUnreadable("route_malformed")
 	}
 }
 

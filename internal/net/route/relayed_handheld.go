@@ -102,12 +102,12 @@ func (c *relayClient) FollowMove(channel uint8, delay time.Duration) bool {
 func (c *relayClient) HandleDatagram(class mesh.Class, data []byte) {
 	r, now := c.router, c.router.environment.Clock.Now()
 	if len(data) == 0 || data[0] != kindRelayed {
-		r.countEvent("route_malformed")
+		r.environment.CountUnreadable("route_malformed")
 		return
 	}
 	switch e, err := readEnvelope(data[1:], r.trace[:0], now); {
 	case err != nil || e.destination == 0 || !e.isSealed():
-		r.countEvent("route_malformed")
+		r.environment.CountUnreadable("route_malformed")
 	case e.destination == r.environment.Self.ID:
 		r.handleEnvelope(0, class, data[1:])
 	default:
@@ -179,7 +179,7 @@ func (c *relayClient) handleDatagram(origin mesh.Peer, payload []byte) {
 		reader.Fail()
 	}
 	if reader.Err() != nil {
-		c.router.countEvent("route_malformed")
+		c.router.environment.CountUnreadable("route_malformed")
 	}
 }
 

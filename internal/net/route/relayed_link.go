@@ -14,6 +14,7 @@ import (
 
 // Send implements mesh.Network.
 func (r *Router) Send(destination mesh.NodeID, protocol mesh.Protocol, class mesh.Class, payload []byte) bool {
+	protocol, payload = r.encodePayload(protocol, payload)
 	next, target := r.relayClient.findNextLink(destination)
 	if next == nil || len(payload) > mesh.MaxPayloadBytes {
 		return r.forwarder.Send(destination, protocol, class, payload)

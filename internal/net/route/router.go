@@ -15,6 +15,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/identity"
 	"github.com/vuhara/swarmnet/internal/net/access"
 	"github.com/vuhara/swarmnet/internal/net/direct"
+	"github.com/vuhara/swarmnet/internal/net/formats"
 	"github.com/vuhara/swarmnet/internal/net/link"
 	"github.com/vuhara/swarmnet/internal/net/predict"
 )
@@ -38,6 +39,7 @@ type Config struct {
 	Keyring     *identity.Keyring
 	Link        *link.Layer
 	Navigator   geo.Navigator
+	Formats     *formats.Table
 	Tuning      Tuning
 	// AccessRadio is nil unless the node chooses its access channel itself.
 	AccessRadio *access.Radio
@@ -81,7 +83,7 @@ func New(config Config) (*Router, error) {
 		return nil, err
 	}
 	r := &Router{neighborTable: neighbors, environment: config.Environment, startTime: config.Environment.Clock.Now()}
-	r.forwarder = &forwarder{environment: config.Environment, neighbors: neighbors, sealer: sealer{self: config.Environment.Self, keyring: config.Keyring}}
+	r.forwarder = &forwarder{environment: config.Environment, formats: config.Formats, neighbors: neighbors, sealer: sealer{self: config.Environment.Self, keyring: config.Keyring}}
 	if config.Environment.Self.ID.IsDrone() {
 		r.drone = newDroneRole(config, neighbors, r.forwarder)
 		r.role, r.directory, r.relayServer = r.drone, &r.drone.directory, newRelayServer(r)
@@ -208,14 +210,14 @@ func (h *linkHandler) HandleBeacon(from *link.Neighbor, payload []byte) {
 		h.role.readBeacon(reader, n, now)
 	}
 	if reader.Err() != nil {
-		h.environment.Counters["route_malformed"]++
+		h.environment.CountUnreadable("route_malformed")
 	}
 }
 
 func (h *linkHandler) HandleDatagram(from *link.Neighbor, class mesh.Class, data []byte) {
 	switch {
 	case len(data) == 0:
-		h.environment.Counters["route_malformed"]++
+		h.environment.CountUnreadable("route_malformed")
 	case data[0] == kindRelayed:
 		if !h.relayClient.relayDown(class, data) {
 			h.handleEnvelope(from.Peer.ID, class, data[1:])

@@ -289,7 +289,7 @@ func (u *updater) handleUpdate(n *neighbor, data []byte, now time.Duration) {
 	reader := wire.NewReader(data)
 	flags := reader.Byte()
 	if reader.Err() != nil || !n.id.IsDrone() {
-		u.countEvent("route_malformed")
+		u.neighbors.environment.CountUnreadable("route_malformed")
 		return
 	}
 	if !u.neighbors.isShared {
@@ -311,7 +311,7 @@ func (u *updater) handleUpdate(n *neighbor, data []byte, now time.Duration) {
 		}
 	}
 	if reader.Err() != nil {
-		u.countEvent("route_malformed")
+		u.neighbors.environment.CountUnreadable("route_malformed")
 	}
 }
 

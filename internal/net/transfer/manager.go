@@ -156,7 +156,7 @@ func (m *Manager) handleDatagram(origin mesh.Peer, payload []byte) {
 	reader := wire.NewReader(payload)
 	messageType, streamBytes, argument := reader.Byte(), reader.Raw(4), reader.Size()
 	if reader.Err() != nil {
-		m.environment.Counters["transfer_malformed"]++
+		m.environment.CountUnreadable("transfer_malformed")
 		return
 	}
 	stream := StreamID(binary.LittleEndian.Uint32(streamBytes))

@@ -72,5 +72,5 @@ func AttachCamera(drone *Config, environment *mesh.Environment) (Config, error) 
 	droneEnd := &cameraRadio{environment: drone.Environment}
 	droneEnd.peer = &cameraRadio{environment: environment, peer: droneEnd}
 	drone.Radio = droneRadio{drone.Radio, droneEnd}
-	return Config{Environment: environment, Keyring: keyring, Radio: droneEnd.peer, Navigator: drone.Navigator, Tuning: drone.Tuning}, err
+	return Config{Environment: environment, Keyring: keyring, Radio: droneEnd.peer, Navigator: drone.Navigator, Tuning: drone.Tuning, Formats: drone.Formats}, err
 }

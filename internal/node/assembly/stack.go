@@ -2,12 +2,15 @@
 package assembly
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/base/version"
 	"github.com/vuhara/swarmnet/internal/identity"
 	"github.com/vuhara/swarmnet/internal/net/direct"
+	"github.com/vuhara/swarmnet/internal/net/formats"
 	"github.com/vuhara/swarmnet/internal/net/link"
 	"github.com/vuhara/swarmnet/internal/net/radio"
 	"github.com/vuhara/swarmnet/internal/net/route"
@@ -15,6 +18,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/protocol/bulletin"
 	"github.com/vuhara/swarmnet/internal/protocol/duplicate"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
+	"github.com/vuhara/swarmnet/internal/protocol/versions"
 	"github.com/vuhara/swarmnet/internal/store"
 )
 
@@ -32,6 +36,8 @@ type Config struct {
 	Navigator geo.Navigator
 	Store     store.Store
 	Tuning    Tuning
+	// Formats holds the formats that are not frozen. Nil selects formats.Release.
+	Formats *formats.Table
 	// IsFixed reports a drone whose position is configured, as on a mast or a parked truck.
 	IsFixed bool
 	// Merge combines the parts of a split job on a drone. Nil selects that of the built-in kinds.
@@ -45,6 +51,7 @@ type Stack struct {
 	Direct      *direct.Network // nil except on a handheld
 	Router      *route.Router
 	Transfers   *transfer.Manager
+	Versions    *versions.Agent
 	bulletins   *bulletin.Replicator
 	duplicates  *duplicate.Detector
 	environment *mesh.Environment
@@ -80,9 +87,10 @@ func NewStack(config Config) (*Stack, error) {
 		return nil, err
 	}
 	directLinks := newDirectNetwork(linkConfig, links)
+	formatTable := cmp.Or(config.Formats, formats.Release)
 	router, err := route.New(route.Config{
 		Environment: config.Environment, Keyring: config.Keyring, Link: links, Navigator: config.Navigator, Tuning: config.Tuning.Route,
-		AccessRadio: accessRadio, MeshRadio: meshRadio, Direct: directLinks,
+		AccessRadio: accessRadio, MeshRadio: meshRadio, Direct: directLinks, Formats: formatTable,
 	})
 	if err != nil {
 		return nil, err
@@ -98,6 +106,7 @@ func NewStack(config Config) (*Stack, error) {
 	return &Stack{
 		Keyring: config.Keyring, bulletins: bulletins, Link: links, Direct: directLinks, Router: router, Transfers: transfers,
 		environment: config.Environment, store: config.Store, thirdRadio: third, nextDiskCheckAt: config.Environment.Clock.Now(),
+		Versions:   versions.NewAgent(versions.Config{Environment: config.Environment, Keyring: config.Keyring, Network: router, Formats: formatTable, Program: version.Get()}),
 		duplicates: duplicate.NewDetector(duplicate.Config{Environment: config.Environment, Keyring: config.Keyring, Network: router, Links: links}),
 	}, nil
 }
@@ -112,6 +121,7 @@ func (s *Stack) BeginTick() {
 	s.Link.Receive()
 	s.Router.Tick()
 	s.bulletins.Tick()
+	s.Versions.Tick()
 	s.duplicates.Tick()
 }
 

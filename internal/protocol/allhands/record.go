@@ -161,7 +161,7 @@ func (b *batcher) readRecords(payload []byte, handle func(*record) (isValid bool
 	var current record
 	for reader := wire.NewReader(payload); reader.More(); {
 		if current = readRecord(reader); reader.Err() != nil || !handle(&current) {
-			b.environment.Counters["all_hands_malformed"]++
+			b.environment.CountUnreadable("all_hands_malformed")
 			return
 		}
 	}

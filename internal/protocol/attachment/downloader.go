@@ -311,7 +311,7 @@ func (d *downloader) handleContent(source mesh.NodeID, id ID, reader *wire.Reade
 
 func (d *downloader) receiveContent(source mesh.NodeID, id ID, ciphertext []byte) {
 	if computeID(ciphertext) != id {
-		d.Counters["attachment_malformed"]++
+		d.CountUnreadable("attachment_malformed")
 		return
 	}
 	current, state, now := d.downloads[id], d.getSource(source), d.Clock.Now()

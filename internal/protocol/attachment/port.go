@@ -82,7 +82,7 @@ func (p *port) handleDatagram(origin mesh.Peer, payload []byte) {
 		}
 	}
 	if reader.Err() != nil {
-		p.Counters["attachment_malformed"]++
+		p.CountUnreadable("attachment_malformed")
 	}
 }
 

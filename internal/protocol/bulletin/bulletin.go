@@ -1,4 +1,4 @@
-// Package bulletin spreads the mission authority's enrollments, revocations, team changes and key bulletins to
+// Package bulletin spreads the mission authority's enrollments, revocations, team changes, versions and key bulletins to
 // every node, and stores them. A handheld holds the key bulletins of the others too: it may bring a new group key into a
 // part of the swarm that is cut off, where nobody could otherwise open its messages.
 //
@@ -149,6 +149,9 @@ func (r *Replicator) addNewEntries() {
 	}
 	for _, signed := range bulletins[len(r.entries):] {
 		r.entries = append(r.entries, r.addEntry(identity.KeyBulletin{Signed: signed}))
+		if identity.IsUnknownBulletin(signed) {
+			r.config.Environment.CountUnreadable("bulletin_unknown_kinds")
+		}
 	}
 	if epoch != r.keyEpoch {
 		for _, superseded := range r.keyEntries {
@@ -219,6 +222,6 @@ func (r *Replicator) handleDatagram(origin mesh.Peer, payload []byte) {
 			isValid = r.applyBulletin(reader.Bytes())
 		}
 	default:
-		r.config.Environment.Counters["bulletin_invalid"]++
+		r.config.Environment.CountUnreadable("bulletin_invalid")
 	}
 }

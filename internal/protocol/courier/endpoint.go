@@ -137,6 +137,6 @@ func (e *Endpoint) handleDatagram(origin mesh.Peer, payload []byte) {
 		reader.Fail()
 	}
 	if reader.Err() != nil {
-		e.Environment.Counters["courier_malformed"]++
+		e.Environment.CountUnreadable("courier_malformed")
 	}
 }

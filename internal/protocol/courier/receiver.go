@@ -25,15 +25,17 @@ func RegisterReceiver(environment *mesh.Environment, network mesh.Network, keyri
 		p, signed, age := readParcel(reader)
 		switch sender := p.ID.Sender.ID; {
 		case reader.Err() != nil || kind != kindParcel:
-			environment.Counters["courier_malformed"]++
+			environment.CountUnreadable("courier_malformed")
 		case custodian.IsParcelStored(&p) || keyring.IsRevoked(sender):
 			sendAnswer(network, carrier.ID, kindReleased, p.ID)
 		case !keyring.IsMember(sender): // its enrollment is still on the way
-		case isAuthentic(keyring, &p, signed) && custodian.SubmitParcel(&p, age):
-			environment.Counters["courier_submissions"]++
-		default:
-			environment.Counters["courier_malformed"]++
+		case !isAuthentic(keyring, &p, signed):
+			environment.CountUnreadable("courier_malformed")
 			sendAnswer(network, carrier.ID, kindReleased, p.ID)
+		case custodian.SubmitParcel(&p, age):
+			environment.Counters["courier_submissions"]++
+		default: // the carrier keeps it for a drone that can read it
+			environment.CountUnreadable("courier_malformed")
 		}
 	})
 }

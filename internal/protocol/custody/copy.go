@@ -38,7 +38,7 @@ func readEnvelope(reader *wire.Reader) Item {
 		ID: reader.Text(), Protocol: mesh.Protocol(reader.Byte()), Origin: reader.Node(), Destination: reader.Node(),
 		Class: mesh.Class(reader.Byte()), Revision: reader.Uint(), Header: reader.Bytes(),
 	}
-	if item.Protocol >= mesh.ProtocolCount || item.Class >= mesh.ClassCount {
+	if item.Class >= mesh.ClassCount {
 		reader.Fail()
 	}
 	return item

@@ -21,6 +21,7 @@ import (
 var (
 	ErrFull      = errors.New("custody store is full")
 	ErrQuota     = errors.New("custody quota of the origin or destination is exhausted")
+	ErrOutdated  = errors.New("drone needs an upgrade")
 	ErrDraining  = errors.New("drone is draining")
 	ErrNoPartner = errors.New("no neighbor can keep the second copy")
 )
@@ -86,7 +87,7 @@ func NewManager(config Config) *Manager {
 		config.Topology, config.Tuning.DisableDistantHolder = noTopology{}, true
 	}
 	capacityBytes := cmp.Or(config.Tuning.CapacityBytes, defaultCapacityBytes)
-	table := &copyTable{sender: sender{config: config}, quotas: quotas{store: config.Store, usage: newUsage(capacityBytes), attachmentUsage: newUsage(capacityBytes / 2)}}
+	table := &copyTable{sender: sender{config: config}, quotas: quotas{store: config.Store, versions: &config.Environment.Versions, usage: newUsage(capacityBytes), attachmentUsage: newUsage(capacityBytes / 2)}}
 	table.trialTimes = map[refusalKey]time.Duration{}
 	copies := &copyStore{copyTable: table}
 	m := &Manager{replicator{copyStore: copies}, repairer{copyStore: copies}}

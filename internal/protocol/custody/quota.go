@@ -98,8 +98,9 @@ func getChargeBytes(item *Item, bodyBytes int) int64 {
 
 // quotas decides which items a drone has space for.
 type quotas struct {
-	store store.Store
-	usage usage
+	store    store.Store
+	versions *mesh.Versions
+	usage    usage
 	// attachmentUsage has a capacity of its own, so that pictures never take the space of jobs and messages.
 	attachmentUsage usage
 	isDraining      bool
@@ -120,9 +121,9 @@ func (q *quotas) getStoreFreeBytes(item *Item) int64 {
 	return q.store.GetFreeBytes()
 }
 
-// GetFreeBytes returns the capacity that is left for new jobs and messages.
+// GetFreeBytes returns the capacity that is left for new jobs, which share it with messages.
 func (q *quotas) GetFreeBytes() int64 {
-	if q.isDraining {
+	if q.isDraining || q.versions.IsOutdated() {
 		return 0
 	}
 	return max(0, min(q.usage.getFreeBytes(12), q.store.GetFreeBytes()))
@@ -146,6 +147,9 @@ func (q *quotas) CheckAdmission(item *Item, bodyBytes int) error {
 	switch {
 	case q.isDraining:
 		return ErrDraining
+	// The drone may lack the formats of the item's leases and receipt. It still takes a repair, which may be the only second copy.
+	case q.versions.IsOutdated() && !item.Protocol.IsFrozen():
+		return ErrOutdated
 	case getChargeBytes(item, bodyBytes) > freeBytes:
 		return ErrFull
 	case !item.IsUrgent && charged.isOverQuota(item):

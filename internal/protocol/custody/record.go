@@ -172,7 +172,7 @@ func (s *copyStore) recoverCopy(record []byte, unusedPieces map[string][]byte) e
 	if pieceCount > 0 {
 		item.Body = slices.Concat(append(parts, item.Body)...)
 	}
-	if reader.Err() != nil || s.owners[item.Protocol] == nil {
+	if reader.Err() != nil || !s.hasOwner(item.Protocol) {
 		return errors.New("the envelope is malformed or its protocol has no owner")
 	}
 	c := s.createCopy(item, len(item.Body))

@@ -22,15 +22,20 @@ func (r *replicator) handleDatagram(origin mesh.Peer, payload []byte) {
 		r.handleRecord(origin, reader)
 	}
 	if reader.Err() != nil {
-		r.countEvent("custody_malformed")
+		r.config.Environment.CountUnreadable("custody_malformed")
 	}
 }
 
 func (r *replicator) handleRecord(origin mesh.Peer, reader *wire.Reader) {
 	switch reader.Byte() {
 	case typeOffer:
-		if offered := readOffer(reader); reader.Err() == nil && r.owners[offered.Protocol] != nil {
+		switch offered := readOffer(reader); {
+		case reader.Err() != nil:
+		case r.hasOwner(offered.Protocol):
 			r.handleOffer(origin, &offered)
+		default: // an item of a later format, which this drone could neither deliver nor execute
+			r.config.Environment.CountUnreadable("custody_unknown_formats")
+			r.sendAbsence(origin.ID, offered.class, absence{offered.ID, offered.assignment.generation, causeRefused})
 		}
 	case typeState:
 		if received := readState(reader); reader.Err() == nil {

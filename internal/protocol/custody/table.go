@@ -56,3 +56,7 @@ func (t *copyTable) forwardReceipt(c *Copy, receipt []byte, source mesh.NodeID) 
 		}
 	}
 }
+
+func (t *copyTable) hasOwner(protocol mesh.Protocol) bool {
+	return protocol < mesh.ProtocolCount && t.owners[protocol] != nil
+}

@@ -109,7 +109,7 @@ func getCustodyRefusal(err error) Reason {
 	switch {
 	case err == nil:
 		return ""
-	case errors.Is(err, custody.ErrDraining):
+	case errors.Is(err, custody.ErrDraining), errors.Is(err, custody.ErrOutdated):
 		return ReasonNoStandby
 	}
 	return ReasonStoreFull

@@ -142,7 +142,7 @@ func (o *correctionOutbox) HandleCopy(added *custody.Copy) {
 	reader := wire.NewReader(added.Body)
 	switch c := readCorrection(readID(reader), reader); {
 	case reader.Err() != nil || c.getItemID() != added.ID:
-		o.countEvent("job_malformed")
+		o.environment.CountUnreadable("job_malformed")
 	case !o.unconfirmed.Has(added.ID):
 		o.holdCorrection(&heldCorrection{Correction: c})
 	}

@@ -169,6 +169,9 @@ func (r *Requester) beginRound(job *openJob, now time.Duration) {
 	job.phase, job.timerAt, job.awaitedBidders = phaseOffering, now, job.awaitedBidders[:0]
 	job.best = bid{refusal: ReasonNoCoverage, finish: time.Second}
 	job.avoided, job.hasNewRefusal = 0, false
+	if r.environment.Versions.IsOutdated() { // it might not be able to read the answers
+		candidates, job.best = nil, bid{refusal: ReasonOutdated, finish: time.Minute}
+	}
 	for index := range candidates {
 		c := &candidates[index]
 		isFirst := index == 0 && job.roundCount == 1
@@ -257,7 +260,7 @@ func (r *Requester) closeRound(job *openJob, now time.Duration) {
 	if refusal != ReasonUnknownKind {
 		job.mayKindExist, job.kindDoubtedAt = true, now
 	}
-	if job.best.refusal == ReasonUnknownKind && !hasUnaskedDrone || job.best.refusal == ReasonOverloaded {
+	if job.best.refusal == ReasonUnknownKind && !hasUnaskedDrone || job.best.refusal == ReasonOverloaded || refusal == ReasonOutdated {
 		job.refusedRounds++
 	}
 	switch {

@@ -266,7 +266,7 @@ func (r *Requester) handleDatagram(origin mesh.Peer, payload []byte) {
 		}
 	}
 	if reader.Err() != nil {
-		r.countEvent("job_malformed")
+		r.environment.CountUnreadable("job_malformed")
 	}
 }
 

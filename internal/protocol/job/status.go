@@ -34,6 +34,7 @@ const (
 	ReasonUnstablePath    Reason = "unstable_path"     // no path is likely to outlast the job
 	ReasonUnknownKind     Reason = "unknown_kind"      // no drone in reach offers the kind
 	ReasonStoreFull       Reason = "store_full"        // no drone in reach can store the input
+	ReasonOutdated        Reason = "outdated"          // see mesh.Versions.IsOutdated
 	ReasonUploadTimeout   Reason = "upload_timeout"    // the input did not reach two drones in time
 	ReasonDeadline        Reason = "deadline_exceeded" // no result arrived before the deadline
 	ReasonExecutionFailed Reason = "execution_failed"  // the job kind reported an error
@@ -51,6 +52,7 @@ var reasonDetails = map[Reason]string{
 	ReasonUnstablePath:    "every link to a drone is likely to break before the job finishes",
 	ReasonUnknownKind:     "no drone in reach offers this job kind",
 	ReasonStoreFull:       "no drone in reach can store the input",
+	ReasonOutdated:        "this handheld needs an upgrade before the swarm can scan for it",
 	ReasonUploadTimeout:   "the input did not reach two drones in time",
 	ReasonRestarted:       "the handheld restarted before the job was accepted",
 	ReasonDeadline:        "no result arrived before the deadline",

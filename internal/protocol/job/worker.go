@@ -155,7 +155,7 @@ func (w *Worker) GetUtilization() float64 { return w.utilization }
 func (w *Worker) getOrCreateTask(c *custody.Copy) *task {
 	h, err := decodeHeader(c.Header)
 	if err != nil {
-		w.countEvent("job_malformed")
+		w.environment.CountUnreadable("job_malformed")
 		return nil
 	}
 	w.requestUpdate()
@@ -293,7 +293,7 @@ func (w *Worker) handleDatagram(origin mesh.Peer, payload []byte) {
 		w.handleRequesterMessage(origin.Incarnation, messageType, id, reader)
 	}
 	if reader.Err() != nil {
-		w.countEvent("job_malformed")
+		w.environment.CountUnreadable("job_malformed")
 	}
 }
 

@@ -294,7 +294,7 @@ func (r *receiver) HandleDelivery(drone mesh.NodeID, delivery allhands.Delivery)
 	// Any drone may have delivered it, and this one may lack the receipt.
 	offered := offer{age: delivery.Age.Duration, isAgeExact: delivery.Age.IsExact, isStale: true}
 	if e, err := decodeEnvelope(delivery.Data); err != nil || r.takeEnvelope(replyTarget{id: drone, isLog: true}, e, offered, delivery.IsPredecessorDelivered) != nil {
-		r.Counters["message_malformed"]++
+		r.CountUnreadable("message_malformed")
 	}
 }
 

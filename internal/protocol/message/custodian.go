@@ -130,7 +130,7 @@ func (c *Custodian) handleDatagram(peer mesh.Peer, payload []byte) {
 		c.loader.poll.handleDatagram(origin, kind, reader)
 	}
 	if reader.Err() != nil {
-		c.Counters["message_malformed"]++
+		c.CountUnreadable("message_malformed")
 	}
 }
 
@@ -258,7 +258,7 @@ func (c *Custodian) sendRefusal(e *envelope, cause string) {
 func (c *Custodian) HandleCopy(added *custody.Copy) {
 	switch e, err := decodeEnvelope(added.Body); {
 	case err != nil: // the copy is kept: a later version of the program may have written it
-		c.Counters["message_malformed"]++
+		c.CountUnreadable("message_malformed")
 	case c.held[e.id] != nil:
 		c.held[e.id].copy, c.held[e.id].postponed = added, nil
 	default:

@@ -23,7 +23,7 @@ func (p *port) acceptOnly(kind byte, handler mesh.Handler) mesh.Handler {
 		if len(payload) > 0 && payload[0] == kind && origin.ID.IsDrone() != p.Self.ID.IsDrone() {
 			handler(origin, payload)
 		} else {
-			p.Counters["message_malformed"]++
+			p.CountUnreadable("message_malformed")
 		}
 	}
 }
@@ -48,7 +48,7 @@ func (e *envelope) appendDelivery(buffer wire.Buffer, recipient mesh.NodeID) wir
 
 // readDelivery reads to the end. The envelope's byte slices alias the reader's data.
 func readDelivery(reader *wire.Reader, recipient mesh.NodeID) *envelope {
-	flags := reader.Byte()
+	flags := readEnvelopeFlags(reader)
 	if flags == 0 {
 		e, err := decodeEnvelope(reader.Rest())
 		if err != nil {

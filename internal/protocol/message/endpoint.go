@@ -287,6 +287,6 @@ func (e *Endpoint) handleDatagram(origin mesh.Peer, payload []byte) {
 		reader.Fail()
 	}
 	if reader.Err() != nil {
-		e.port.Counters["message_malformed"]++
+		e.port.CountUnreadable("message_malformed")
 	}
 }

@@ -24,6 +24,7 @@ const (
 	envelopeIsMayday
 	envelopeHasSpans
 	envelopeHasShortSeal
+	envelopeFlagLimit
 )
 
 // envelope is a message as drones see it: addressing and order in the clear, and the content sealed.
@@ -107,6 +108,15 @@ func (e *envelope) encodeFlags() byte {
 		encodeFlag(e.starts != nil, envelopeHasSpans) | encodeFlag(e.hasShortSeal, envelopeHasShortSeal)
 }
 
+// readEnvelopeFlags fails on an unknown flag, which may change the meaning of every later field.
+func readEnvelopeFlags(reader *wire.Reader) byte {
+	flags := reader.Byte()
+	if int(flags) >= envelopeFlagLimit {
+		reader.Fail()
+	}
+	return flags
+}
+
 func newEnvelope(id ID, flags byte) *envelope {
 	return &envelope{
 		id: id, urgent: flags&envelopeIsUrgent != 0, isUnicast: flags&envelopeIsUnicast != 0, isMayday: flags&envelopeIsMayday != 0,
@@ -140,7 +150,7 @@ func decodeEnvelope(data []byte) (*envelope, error) {
 
 // readEnvelope reads the fields after the version byte.
 func readEnvelope(reader *wire.Reader) *envelope {
-	id, flags := readID(reader), reader.Byte()
+	id, flags := readID(reader), readEnvelopeFlags(reader)
 	e := newEnvelope(id, flags)
 	if flags&envelopeHasSpans != 0 {
 		e.starts = new(readSpanStarts(reader, id.Sequence))

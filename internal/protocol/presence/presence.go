@@ -197,7 +197,7 @@ func (t *Table) handleDatagram(origin mesh.Peer, payload []byte) {
 		})
 	}
 	if reader.Err() != nil || version != formatVersion || report.Age < 0 || report.validate() != nil {
-		t.config.Environment.Counters["presence_malformed"]++
+		t.config.Environment.CountUnreadable("presence_malformed")
 		return
 	}
 	// Incarnations are unordered. A delayed report of an earlier one lasts until the next refresh.

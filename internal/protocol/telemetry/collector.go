@@ -230,7 +230,7 @@ func (c *Collector) handleDatagram(origin mesh.Peer, payload []byte) {
 	reader := wire.NewReader(payload)
 	kind, sequence, report := reader.Byte(), reader.Uint(), readReport(reader)
 	if reader.Err() != nil || kind != kindReport || !origin.ID.IsDrone() {
-		c.config.Environment.Counters["telemetry_malformed"]++
+		c.config.Environment.CountUnreadable("telemetry_malformed")
 		return
 	}
 	now, previous := c.getTime(), c.drones.Get(origin.ID)

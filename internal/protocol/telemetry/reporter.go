@@ -94,7 +94,7 @@ func (r *Reporter) handleDatagram(origin mesh.Peer, payload []byte) {
 		reader.Fail()
 	}
 	if reader.Err() != nil {
-		r.config.Environment.Counters["telemetry_malformed"]++
+		r.config.Environment.CountUnreadable("telemetry_malformed")
 	}
 }
 

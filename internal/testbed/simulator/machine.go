@@ -174,6 +174,9 @@ func (n *node) startStack() error {
 	if swarm.WrapNavigator != nil {
 		config.Navigator = swarm.WrapNavigator(n.id, config.Navigator)
 	}
+	if swarm.GetFormats != nil {
+		config.Formats = swarm.GetFormats(n.id)
+	}
 	if n.id.IsDrone() {
 		config.Environment.Audit = func(event audit.Event) {
 			batch := owner.getEvidence()

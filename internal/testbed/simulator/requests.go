@@ -1,8 +1,10 @@
 package simulator
 
 import (
+	"fmt"
 	"time"
 
+	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
@@ -35,4 +37,17 @@ func (s *Swarm) SendMessage(sender mesh.NodeID, request message.Request) *histor
 		return nil
 	}
 	return s.Index.Messages[count]
+}
+
+// SendMayday is SendMessage for a mayday to all hands.
+func (s *Swarm) SendMayday(sender mesh.NodeID) *history.Message {
+	body := fmt.Appendf(nil, `{"text": "mayday %d"}`, len(s.Index.Messages))
+	return s.SendMessage(sender, message.Request{Content: message.Content{Channel: message.AllHands, ContentType: client.ContentTypeMayday, Urgent: true, Body: body}})
+}
+
+// PublishVersion gives the node id the bulletin with revision that sets the mission's version. It is lost if the node is down.
+func (s *Swarm) PublishVersion(id mesh.NodeID, revision, version int) {
+	if _, err := s.GetStack(id).Keyring.ApplyBulletin(s.mission.Authority.SetVersion(revision, version)); err != nil {
+		s.addError("%s refuses the bulletin of version %d: %v", id, version, err)
+	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/identity"
+	"github.com/vuhara/swarmnet/internal/net/formats"
 	"github.com/vuhara/swarmnet/internal/net/radio"
 	"github.com/vuhara/swarmnet/internal/node/assembly"
 	"github.com/vuhara/swarmnet/internal/store"
@@ -49,6 +50,8 @@ type Config struct {
 	ObserveAudit func(history.AuditRecord)
 	// WrapNavigator, if not nil, replaces the navigator of each node that starts.
 	WrapNavigator func(mesh.NodeID, geo.Navigator) geo.Navigator
+	// GetFormats, if not nil, selects the release of each node that starts.
+	GetFormats func(mesh.NodeID) *formats.Table
 }
 
 // Swarm is a simulated fleet with its handhelds. Its methods are called between ticks.

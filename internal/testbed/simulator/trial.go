@@ -10,6 +10,7 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/net/formats"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/store"
@@ -47,6 +48,7 @@ type trial struct {
 
 	faultKinds     []faultKind // of the trial's radio model
 	positionErrors map[mesh.NodeID]geo.Point
+	getFormats     func(mesh.NodeID) *formats.Table // see Config
 
 	dataLossDrone       mesh.NodeID
 	faultsEndAt         time.Duration
@@ -63,8 +65,17 @@ type trial struct {
 // fault, every history event and every audit record, one per line.
 func RunTrial(seed uint64, log io.Writer) TrialResult { return runTrial(seed, log, false) }
 
-func runTrial(seed uint64, log io.Writer, hasWiFi bool) (result TrialResult) {
-	t := &trial{random: rand.New(rand.NewPCG(seed, trialSeedStream)), log: log, counters: mesh.Counters{}, faultKinds: faultKinds, positionErrors: map[mesh.NodeID]geo.Point{}}
+func runTrial(seed uint64, log io.Writer, hasWiFi bool) TrialResult {
+	t := newTrial(seed, log)
+	return t.runChecks(seed, hasWiFi, t.runEpisodes)
+}
+
+func newTrial(seed uint64, log io.Writer) *trial {
+	return &trial{random: rand.New(rand.NewPCG(seed, trialSeedStream)), log: log, counters: mesh.Counters{}, faultKinds: faultKinds, positionErrors: map[mesh.NodeID]geo.Point{}}
+}
+
+// runChecks creates the swarm and calls runPhases, which returns the violations.
+func (t *trial) runChecks(seed uint64, hasWiFi bool, runPhases func() []string) (result TrialResult) {
 	defer func() {
 		if value := recover(); value != nil {
 			result = TrialResult{Seed: seed, Violations: []string{fmt.Sprintf("panic: %v\n%s", value, debug.Stack())}}
@@ -73,7 +84,7 @@ func runTrial(seed uint64, log io.Writer, hasWiFi bool) (result TrialResult) {
 	if err := t.createSwarm(seed, hasWiFi); err != nil {
 		return TrialResult{Seed: seed, Violations: []string{err.Error()}}
 	}
-	violations := t.runEpisodes()
+	violations := runPhases()
 	if len(violations) == 0 {
 		t.checkRestorations()
 		violations = t.errors
@@ -137,6 +148,7 @@ func (t *trial) createSwarm(seed uint64, hasWiFi bool) error {
 	}
 	// The filters share the state of the trial, so one worker ticks even a long ladder.
 	config := Config{Scenario: parsed, WorkerCount: 1, WrapNavigator: t.wrapNavigator, Store: store.Config{SegmentBytes: trialSegmentBytes, BlockBytes: trialBlockBytes}}
+	config.GetFormats = t.getFormats
 	if t.log != nil {
 		_, _ = io.WriteString(t.log, text) // The log is only for reading; the result does not depend on it.
 		config.ObserveEvent = func(event history.Event) { t.logRecord(event) }
@@ -157,7 +169,7 @@ func (t *trial) logLine(format string, arguments ...any) {
 	}
 }
 
-func (t *trial) runEpisodes() []string {
+func (t *trial) startTraffic() {
 	t.StartLoad()
 	t.FilterPacket, t.FilterDatagram = t.filterPacket, t.filterDatagram
 	t.unreadUntil, t.readCursors = map[mesh.NodeID]time.Duration{}, map[mesh.NodeID]uint64{}
@@ -166,22 +178,38 @@ func (t *trial) runEpisodes() []string {
 	if t.Scenario.HasWiFi() {
 		t.startFillerTraffic()
 	}
-	for episode := range episodeCount {
-		t.injectFaults()
-		t.logLine("faults end")
-		if episode == episodeCount-1 {
-			t.StopLoad()
-		}
-		t.Run(RepairLimit)
-		t.CheckRedundancy()
-		if violations := t.CheckSafety(); len(violations) > 0 {
-			return violations
-		}
+}
+
+func (t *trial) runEpisode(index int) []string {
+	t.injectFaults()
+	t.logLine("faults end")
+	if index == episodeCount-1 {
+		t.StopLoad()
+	}
+	t.Run(RepairLimit)
+	t.CheckRedundancy()
+	violations := t.CheckSafety()
+	if len(violations) == 0 {
 		t.restartDeadNodes(t.drones)
 	}
+	return violations
+}
+
+// endAbsences brings every handheld back, with a reader of its inbox.
+func (t *trial) endAbsences() {
 	t.restartDeadNodes(t.handhelds)
 	t.network.offlineUntil = nil
 	clear(t.unreadUntil)
+}
+
+func (t *trial) runEpisodes() []string {
+	t.startTraffic()
+	for episode := range episodeCount {
+		if violations := t.runEpisode(episode); len(violations) > 0 {
+			return violations
+		}
+	}
+	t.endAbsences()
 	if violations := t.CheckCompletion(); len(violations) > 0 {
 		return violations
 	}

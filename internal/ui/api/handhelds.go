@@ -79,6 +79,7 @@ func convertStatus(status service.Status) client.Status {
 		Contact: convertContact(status.Contact), Position: status.Position, HandheldPosition: status.HandheldPosition, Drones: convertAll(status.Drones, mesh.NodeID.String),
 		ScanCoreCount: status.ScanCoreCount, OpenJobCount: status.OpenJobCount, OpenMessageCount: status.OpenMessageCount, InboxCursor: status.InboxCursor, InboxReadCursor: status.InboxReadCursor,
 		IsRecovering: status.IsRecovering, IsRevoked: status.IsRevoked, Faults: status.Faults, Limitations: status.Limitations,
+		Versions: client.Versions(status.Versions), Unreadable: status.Unreadable,
 	}
 }
 

@@ -223,6 +223,26 @@ paths:
           description: The number of bulletins that the handheld did not have.
           content: {application/json: {schema: {type: object, required: [new_count], properties: {new_count: {type: integer}}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/handhelds/{handheld}/version-survey:
+    parameters: [{$ref: "#/components/parameters/handheld"}]
+    get:
+      operationId: getVersionSurvey
+      summary: Get the answers so far to the handheld's latest survey of versions
+      description: It needs the owner's token.
+      responses:
+        "200":
+          description: The survey. It has no devices if the handheld has started none since its own start.
+          content: {application/json: {schema: {$ref: "#/components/schemas/VersionSurvey"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: startVersionSurvey
+      summary: Ask every device of the mission which versions it supports
+      description: It needs the owner's token, and has no effect while a survey is running. The handheld asks 50 devices a second, and a silent one three times.
+      responses:
+        "200":
+          description: The survey so far.
+          content: {application/json: {schema: {$ref: "#/components/schemas/VersionSurvey"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/handhelds/{handheld}/jobs/withdraw:
     parameters: [{$ref: "#/components/parameters/handheld"}]
     post:
@@ -696,7 +716,16 @@ components:
       description: The health of the process.
       content:
         application/json:
-          schema: {type: object, required: [status], properties: {status: {type: string, enum: [ok, not_ready, unresponsive]}, detail: {type: string}}}
+          schema:
+            type: object
+            required: [status]
+            properties:
+              status: {type: string, enum: [ok, faulty, not_ready, unresponsive]}
+              detail: {type: string}
+              faults: {type: object, additionalProperties: {type: string}}
+              limitations: {type: array, items: {type: string}}
+              versions: {$ref: "#/components/schemas/Versions"}
+              unreadable: {type: object, additionalProperties: {type: integer, format: int64}, description: "What the device has ignored since its start because it could not decode it, by cause."}
     Job:
       description: The job. A submission is answered with 202 while the job is not final.
       headers: {Retry-After: {$ref: "#/components/headers/Retry-After"}, Location: {$ref: "#/components/headers/Location"}}
@@ -769,6 +798,29 @@ components:
             revoked: {type: boolean, description: "The mission has revoked the handheld, which reaches nobody."}
             faults: {type: object, additionalProperties: {type: string}, description: "The description of each present fault, by name."}
             limitations: {type: array, items: {type: string}, description: "What the radio's driver lacks. The handheld runs without it."}
+            versions: {$ref: "#/components/schemas/Versions"}
+            unreadable: {type: object, additionalProperties: {type: integer, format: int64}, description: "What the device has ignored since its start because it could not decode it, by cause."}
+    Versions:
+      type: object
+      required: [mission, oldest, newest]
+      properties:
+        mission: {type: integer, description: "The mission's version, as far as the device knows."}
+        oldest: {type: integer, description: The oldest version that its program supports.}
+        newest: {type: integer, description: "The newest one. Below mission, the device has the fault outdated."}
+    VersionSurvey:
+      type: object
+      required: [running, devices]
+      properties:
+        running: {type: boolean}
+        devices: {type: array, items: {$ref: "#/components/schemas/DeviceVersions"}}
+    DeviceVersions:
+      type: object
+      required: [id, callsign]
+      properties:
+        id: {type: string}
+        callsign: {type: string}
+        versions: {$ref: "#/components/schemas/Versions", description: It is absent until the device has answered.}
+        program: {type: string, description: The version of its program.}
     PairingRequest:
       type: object
       required: [callsign]
@@ -880,7 +932,7 @@ components:
             command_post_has_summary: {type: boolean}
         reason:
           type: string
-          enum: [no_coverage, no_standby, overloaded, unstable_path, unknown_kind, store_full, upload_timeout, restarted, deadline_exceeded, execution_failed,
+          enum: [no_coverage, no_standby, overloaded, unstable_path, unknown_kind, store_full, outdated, upload_timeout, restarted, deadline_exceeded, execution_failed,
             executor_crashed, outcome_unknown]
         detail: {type: string}
         retry_after_ms: {type: integer}

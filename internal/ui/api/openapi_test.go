@@ -35,7 +35,7 @@ func TestOpenAPIMatchesClientTypes(t *testing.T) {
 		client.Content{}, client.MessageRequest{}, client.Message{}, client.MessageList{}, client.Delivery{}, client.InboxPage{}, client.InboxAcknowledgement{},
 		client.DeliveryList{}, client.Mayday{}, client.SurvivorReport{}, client.Marker{}, client.Person{}, client.JobSummary{},
 		client.PairingRequest{}, client.Phone{}, client.PhoneList{}, client.PhoneReceipt{}, client.Pairing{},
-		client.Video{}, client.VideoList{}, client.VideoGap{}, client.Track{},
+		client.Video{}, client.VideoList{}, client.VideoGap{}, client.Track{}, client.Versions{}, client.VersionSurvey{}, client.DeviceVersions{},
 	}
 	isConsoleSchema := func(name string) bool { return strings.HasPrefix(name, "Console") } // package console tests them
 	require.Len(t, slices.DeleteFunc(slices.Collect(maps.Keys(contract.Components.Schemas)), isConsoleSchema), len(values))

@@ -123,6 +123,8 @@ func (s *Server) getRoutes() []route {
 		{pattern: "DELETE " + handheld + "/phones/{callsign}/mayday", handler: s.newHandler(rejectParameters(s.withIncidentLog(cancelPhoneMayday))), access: accessOwner},
 		{pattern: "GET " + handheld + "/bulletins", handler: s.newHandler(rejectRevoked(rejectParameters(listBulletins))), access: accessOwner},
 		{pattern: "POST " + handheld + "/bulletins", handler: s.newHandler(rejectRevoked(rejectParameters(publishBulletins))), access: accessOwner},
+		{pattern: "GET " + handheld + "/version-survey", handler: s.newHandler(rejectRevoked(rejectParameters(getVersionSurvey))), access: accessOwner},
+		{pattern: "POST " + handheld + "/version-survey", handler: s.newHandler(rejectRevoked(rejectParameters(startVersionSurvey))), access: accessOwner},
 		{pattern: "POST " + handheld + "/phones", handler: s.newHandler(rejectParameters(s.pairPhone)), access: accessOwner},
 		{pattern: "GET " + handheld + "/phones", handler: s.newHandler(rejectParameters(listPhones)), access: accessOwner},
 		{pattern: "DELETE " + handheld + "/phones/{callsign}", handler: s.newHandler(rejectParameters(revokePhone)), access: accessOwner},

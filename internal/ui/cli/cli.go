@@ -16,7 +16,7 @@ import (
 
 // NewCommands returns the client commands.
 func NewCommands() []*cobra.Command {
-	return []*cobra.Command{newSubmitCommand(), newWithdrawCommand(), newSendCommand(), newResendCommand(), newInboxCommand(), newStatusCommand(), newPhoneCommand(), newPublishCommand(), newBackupCommand()}
+	return []*cobra.Command{newSubmitCommand(), newWithdrawCommand(), newSendCommand(), newResendCommand(), newInboxCommand(), newStatusCommand(), newPhoneCommand(), newPublishCommand(), newVersionsCommand(), newBackupCommand()}
 }
 
 // commonOptions holds the flags of every client command.

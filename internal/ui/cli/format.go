@@ -102,7 +102,7 @@ func formatJob(job client.Job) string {
 	if job.Report != nil && job.Report.State != client.ReportPreparing {
 		lines = append(lines, job.Report.Explanation)
 	}
-	if job.State == client.JobRefused && !job.AllowLate && job.Reason != "unknown_kind" {
+	if job.State == client.JobRefused && !job.AllowLate && job.Reason != "unknown_kind" && job.Reason != "outdated" {
 		lines = append(lines, "To wait for capacity or coverage, submit it with --allow-late.")
 	}
 	lines = append(lines, "Job "+job.ID)

@@ -46,6 +46,16 @@ func (o *publishOptions) runCommand(command *cobra.Command, _ []string) error {
 	if err != nil {
 		return err
 	}
+	return o.publishDirectory(command, handheld, func(status client.Status, bulletinCount int, result client.Publication) error {
+		return printResult(&o.commonOptions, command.OutOrStdout(), result, func(result client.Publication) string {
+			return fmt.Sprintf("%s has stored %s (%d new) and passes them to the swarm.\n", status.ID, fold.FormatCount(bulletinCount, "bulletin"), result.NewCount)
+		})
+	})
+}
+
+// publishDirectory exchanges bulletins between the mission directory and handheld, and calls report, unless it is nil, once handheld has stored them.
+// It returns an error if the directory was out of date.
+func (o *publishOptions) publishDirectory(command *cobra.Command, handheld *client.Handheld, report func(client.Status, int, client.Publication) error) error {
 	status, err := handheld.GetStatus(command.Context())
 	if err != nil {
 		return err
@@ -71,25 +81,19 @@ func (o *publishOptions) runCommand(command *cobra.Command, _ []string) error {
 		bulletins = registry.ListAllBulletins()
 		return err
 	})
+	var result client.Publication
 	if err == nil {
-		err = o.publishBulletins(command, handheld, status, bulletins)
+		result, err = handheld.PublishBulletins(command.Context(), bulletins)
+	}
+	if err == nil && len(status.Drones) == 0 {
+		command.PrintErrf("warning: %s has no link to a drone; the bulletins spread once it has one.\n", status.ID)
+	}
+	if err == nil && report != nil {
+		err = report(status, len(bulletins), result)
 	}
 	if len(changes) > 0 {
 		err = errors.Join(err, fmt.Errorf("%s was out of date, and now has the swarm's changes:\n  %s\nYour latest changes may not have had their effect. Check \"swarmnet members\", and repeat those that are missing",
 			*o.missionDirectory, strings.Join(changes, "\n  ")))
 	}
 	return err
-}
-
-func (o *publishOptions) publishBulletins(command *cobra.Command, handheld *client.Handheld, status client.Status, bulletins [][]byte) error {
-	result, err := handheld.PublishBulletins(command.Context(), bulletins)
-	if err != nil {
-		return err
-	}
-	if len(status.Drones) == 0 {
-		command.PrintErrf("warning: %s has no link to a drone; the bulletins spread once it has one.\n", status.ID)
-	}
-	return printResult(&o.commonOptions, command.OutOrStdout(), result, func(result client.Publication) string {
-		return fmt.Sprintf("%s has stored %s (%d new) and passes them to the swarm.\n", status.ID, fold.FormatCount(len(bulletins), "bulletin"), result.NewCount)
-	})
 }

@@ -175,6 +175,7 @@ func formatOverview(current overview) string {
 	for _, limitation := range current.Limitations {
 		lines = append(lines, "Limitation: "+limitation)
 	}
+	lines = append(lines, formatVersionLines(current.Status)...)
 	text := formatBlock(fmt.Sprintf("%s (%s), team %s, at %s", current.Callsign, current.Address, cmp.Or(current.Team, "none"), formatPosition(current.Position)), lines)
 	if len(current.Jobs) == 0 {
 		return text

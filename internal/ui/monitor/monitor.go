@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/ui/httpserver"
 )
@@ -42,8 +43,10 @@ type Health struct {
 	Status string            `json:"status"` // "ok", "faulty", "not_ready" or "unresponsive"
 	Detail string            `json:"detail,omitempty"`
 	Faults map[string]string `json:"faults,omitempty"`
-	// Limitations does not affect Status.
-	Limitations []string `json:"limitations,omitempty"`
+	// The other fields do not affect Status. Anybody with a radio can raise some counts of Unreadable.
+	Limitations []string        `json:"limitations,omitempty"`
+	Versions    client.Versions `json:"versions,omitzero"`
+	Unreadable  mesh.Counters   `json:"unreadable,omitempty"`
 }
 
 // NewHandler serves GET /metrics and GET /healthz. The metrics include those of extraCollectors.
@@ -68,7 +71,7 @@ func (s Source) serveHealth(writer http.ResponseWriter, request *http.Request) {
 		health, status = Health{Status: "faulty", Detail: strings.Join(slices.Sorted(maps.Keys(sample.Faults)), ", "), Faults: sample.Faults}, http.StatusServiceUnavailable
 	}
 	if err == nil {
-		health.Limitations = sample.Limitations
+		health.Limitations, health.Versions, health.Unreadable = sample.Limitations, client.Versions(sample.Versions), sample.Unreadable
 	}
 	writer.Header().Set("Content-Type", "application/json")
 	writer.WriteHeader(status)
