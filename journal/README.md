@@ -144,6 +144,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [A cancellation and a mayday that follow a lost disk](intents-after-a-lost-disk.md)
 - [A mayday whose records are all damaged](lost-maydays.md)
 - [Bounding a rescuer's mission log, and reports for an idle phone](log-retention.md)
+- [The offline map: file format, import, hazards and the team's ground](offline-map.md)
 - [Findings: probability, batches and the review grid](finding-triage.md)
 - [A new command post catches up](command-post-catch-up.md)
 - [One report per watched image, and a table that stays whole](watched-directory.md)

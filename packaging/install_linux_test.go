@@ -17,6 +17,7 @@ func TestInstallationKeepsRelativePathsHidesPasswordsAndRemovesTheOldAddress(t *
 	for name, content := range map[string]string{
 		"export/addresses.ip":            "address replace 172.20.0.2/16 broadcast + dev wlan0\n",
 		"card/etc/swarmnet/addresses.ip": "address replace 172.20.0.1/16 broadcast + dev wlan0\naddress replace 172.20.0.2/16 broadcast + dev mesh0\n",
+		"export/maps/valley.mbtiles":     "tiles",
 		"export/signing.key":             "key",
 		"export/drone.yaml": "mission_directory: .\nradio: {mesh_interfaces: [wlan0]}\ncamera: rtsp://admin:secret@127.0.0.1/thermal\n" +
 			"autopilot: {endpoint: 'udpin:127.0.0.1:14550', signing_key_file: signing.key}",
@@ -39,6 +40,9 @@ func TestInstallationKeepsRelativePathsHidesPasswordsAndRemovesTheOldAddress(t *
 	config, err := field.LoadDroneConfig(configPath)
 	require.NoError(t, err)
 	require.FileExists(t, filepath.Join(config.MissionDirectory, "signing.key"))
+	mapPaths, err := filepath.Glob(config.MissionDirectory + "*/maps/*")
+	require.NoError(t, err)
+	require.Equal(t, []string{filepath.Join(config.MissionDirectory, "maps/valley.mbtiles")}, mapPaths, "no backup keeps a map")
 	key, err := os.ReadFile(config.Autopilot.SigningKeyFile)
 	require.NoError(t, err)
 	require.Equal(t, "key", string(key))

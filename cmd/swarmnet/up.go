@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
+	"github.com/vuhara/swarmnet/internal/mission/tiles"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/testbed/live/launcher"
 	"github.com/vuhara/swarmnet/internal/testbed/live/process"
@@ -34,6 +36,7 @@ fits a 2-core laptop. The swarm's keys and disks are temporary and are deleted w
 	command.Flags().BoolVar(&options.HasLoad, "load", false, "also offer the scenario's jobs and messages, without end")
 	command.Flags().BoolVar(&options.HasTAK, "tak", false, "serve a TAK gateway on loopback for each of the first two handhelds")
 	command.Flags().IntVar(&options.ScanCoreCount, "scan-cores", executor.CountSpareCores(), "number of cores on which the handhelds scan images themselves")
+	mapPaths := command.Flags().StringArray("map", nil, "MBTiles `FILE` that the pages show as their map; may be repeated")
 	takProtocol := tak.ProtocolTLS
 	command.Flags().Func("tak-protocol", "`protocol` of the TAK gateways: tls (the default), or tcp without authentication", func(name string) error {
 		return takProtocol.UnmarshalText([]byte(name))
@@ -49,6 +52,10 @@ fits a 2-core laptop. The swarm's keys and disks are temporary and are deleted w
 		config.OutputDirectory, err = os.MkdirTemp("", "swarmnet-up-")
 		if err != nil {
 			return err
+		}
+		options.MapDirectory = filepath.Join(config.OutputDirectory, tiles.DirectoryName)
+		if err := addMaps(command, options.MapDirectory, config.Scenario.Origin, *mapPaths); err != nil {
+			return errors.Join(err, os.RemoveAll(config.OutputDirectory))
 		}
 		if takProtocol == tak.ProtocolTLS {
 			options.TAKDirectory = config.OutputDirectory

@@ -99,7 +99,7 @@ func assembleCamera(p *process, config DroneConfig, droneConfig *assembly.Config
 	p.loop.Every(time.Second, func() {
 		p.environment.SetFault("camera_jobs", strings.Join(slices.Sorted(maps.Values(stackConfig.Environment.Faults)), "; "))
 	})
-	_, err = serveAPI(p, config.API, config.DataDirectory, node, handhelds)
+	_, err = serveAPI(p, config.API, config.DataDirectory, "", node, handhelds)
 	return err
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
+	"github.com/vuhara/swarmnet/internal/mission/tiles"
 	"github.com/vuhara/swarmnet/internal/node/assembly"
 	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/ui/api"
@@ -35,7 +36,7 @@ func assembleHandheld(p *process, config HandheldConfig) error {
 	if err != nil {
 		return err
 	}
-	server, err := serveAPI(p, config.API, config.DataDirectory, node, handhelds)
+	server, err := serveAPI(p, config.API, config.DataDirectory, filepath.Join(config.MissionDirectory, tiles.DirectoryName), node, handhelds)
 	if err != nil || config.TAK.Address == "" {
 		return err
 	}
@@ -50,7 +51,7 @@ func assembleHandheld(p *process, config HandheldConfig) error {
 	return err
 }
 
-func serveAPI(p *process, config APIConfig, dataDirectory string, node *assembly.Handheld, handhelds *service.Service) (*api.Server, error) {
+func serveAPI(p *process, config APIConfig, dataDirectory, mapDirectory string, node *assembly.Handheld, handhelds *service.Service) (*api.Server, error) {
 	token, err := api.LoadOrCreateToken(config.TokenFile)
 	if err != nil {
 		return nil, err
@@ -59,6 +60,7 @@ func serveAPI(p *process, config APIConfig, dataDirectory string, node *assembly
 		Service: handhelds, Address: config.Address, Token: token, AllowedHosts: config.AllowedHosts,
 		AuthorityFile: filepath.Join(dataDirectory, "https-authority.pem"), AllowPlainHTTP: config.AllowPlainHTTP, Logger: p.logger,
 		VideoPathPrefix: filepath.Join(dataDirectory, "videos-"+p.keyring.GetRoster().GetFingerprint()+"-"),
+		MapDirectory:    mapDirectory,
 	})
 	if err != nil {
 		return nil, err

@@ -34,7 +34,8 @@ function getSettings(id) {
 }
 
 // extraSettings holds further keys of the configuration, by device. Such a device may start with a fault, since its peer is absent.
-export async function startFieldSwarm(extraSettings = {}) {
+// prepareMission gets the operator's directory and a function that runs swarmnet there, before any device starts.
+export async function startFieldSwarm(extraSettings = {}, prepareMission = () => {}) {
   const directory = mkdtempSync(join(tmpdir(), "swarmnet-field-"));
   const binary = buildBinary(directory);
   execFileSync("sh", ["-ec", NETWORK_SCRIPT]);
@@ -42,6 +43,7 @@ export async function startFieldSwarm(extraSettings = {}) {
   const runCommand = (id, ...args) => execFileSync("ip", ["netns", "exec", "swarm", binary, ...args], { ...getOptions(id), encoding: "utf8" });
   const startProcess = (args, options) => spawn("ip", ["netns", "exec", "swarm", ...args], { ...options, stdio: "ignore" });
   runCommand("operator", "init", "--origin", `${ORIGIN.latitude},${ORIGIN.longitude}`, "--drones", "3", "--handhelds", "2", "--command-posts", "2");
+  prepareMission(directory, (...args) => runCommand("operator", ...args));
   const startNode = (id) => {
     writeFileSync(join(directory, `${id}.yaml`), JSON.stringify({ id, data_directory: id, ...getSettings(id), ...extraSettings[id] }));
     return startProcess([binary, DRONES.includes(id) ? "drone" : "handhelds", "--config", `${id}.yaml`], getOptions(id));
@@ -59,6 +61,12 @@ export async function startFieldSwarm(extraSettings = {}) {
     getEndpoint: (id) => ({ url: `https://${HOST}:${getPort(id)}`, token: readFileSync(join(directory, id, "api.token"), "utf8").trim() }),
     signalDrones: (signal) => DRONES.forEach((id) => nodes[id].kill(signal)),
     signalNode: (id, signal) => nodes[id].kill(signal),
+    killNode: (id) => killProcess(nodes[id]),
+    // startHandheld does not wait for a drone.
+    async startHandheld(id) {
+      nodes[id] = startNode(id);
+      await waitUntil(`${id} answers`, () => fetch(`http://${HOST}:${getPort(id)}/healthz`).then(() => true, () => false));
+    },
     async restartWithEmptyDisk(id) {
       await killProcess(nodes[id]);
       for (const name of readdirSync(join(directory, id))) if (!name.endsWith(".pem")) rmSync(join(directory, id, name), { recursive: true });

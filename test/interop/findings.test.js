@@ -6,7 +6,7 @@ import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, test } from "node:test";
 import { PHONE, TABLET, checkLayout, expectDecoded, expectNoText, expectScanned, expectSound, expectText, openConsole, openRescuerPage, pressAndConfirm, pressButton } from "./browser.js";
-import { SURVIVOR, crop, getImagePath, startSwarm, waitUntil } from "./swarm.js";
+import { SURVIVOR, createAerialImage, crop, getImagePath, startSwarm, waitUntil } from "./swarm.js";
 
 const swarm = await startSwarm();
 after(() => swarm.stop());
@@ -125,15 +125,6 @@ test("shows the crops of real scans, and withdraws their batch as one", async ()
   await expectText(post, "0 to review in one batch");
   await expectNoText(sender, "Batch of");
 });
-
-/** Returns a file that shows a person straight below the camera. */
-function createAerialImage(name, latitude, heightM) {
-  const image = readFileSync(getImagePath("person-24px.jpg"));
-  const segment = Buffer.from(`http://ns.adobe.com/xap/1.0/\0<rdf:RDF xmlns:rdf="rdf"><rdf:Description GpsLatitude="${latitude}" GpsLongitude="20" RelativeAltitude="${heightM}"
-    FocalLengthIn35mmFormat="40" GimbalYawDegree="0" GimbalPitchDegree="-90" GimbalRollDegree="0"/></rdf:RDF>`);
-  const header = Buffer.from([0xff, 0xd8, 0xff, 0xe1, (segment.length + 2) >> 8, (segment.length + 2) & 0xff]);
-  return { name, mimeType: "image/jpeg", buffer: Buffer.concat([header, segment, image.subarray(2)]) };
-}
 
 test("maps the ground of a scan, and exports its footprint and its person so that GDAL reads them", async () => {
   const [post, sender] = [await openConsole(swarm), await openRescuerPage(swarm, "h17")];

@@ -37,11 +37,11 @@ export function buildBinary(directory) {
   return binary;
 }
 
-export async function startSwarm({ scanCoreCount = 0 } = {}) {
+export async function startSwarm({ scanCoreCount = 0, getArguments = (_directory) => [] } = {}) {
   const directory = mkdtempSync(join(tmpdir(), "swarmnet-interop-"));
   const binary = buildBinary(directory);
   const env = { ...process.env, SWARMNET_PROFILE: join(directory, "profile.json") };
-  const child = spawn(binary, ["up", "--tak", `--scan-cores=${scanCoreCount}`], { env, stdio: ["ignore", "pipe", "inherit"] });
+  const child = spawn(binary, ["up", "--tak", `--scan-cores=${scanCoreCount}`, ...getArguments(directory)], { env, stdio: ["ignore", "pipe", "inherit"] });
   const exited = once(child, "exit");
   let output = "";
   child.stdout.on("data", (chunk) => (output += chunk));
@@ -81,4 +81,13 @@ export async function startSwarm({ scanCoreCount = 0 } = {}) {
       rmSync(directory, { recursive: true });
     },
   };
+}
+
+/** Returns a file that shows a person straight below the camera. */
+export function createAerialImage(name, latitude, heightM, longitude = 20) {
+  const image = readFileSync(getImagePath("person-24px.jpg"));
+  const segment = Buffer.from(`http://ns.adobe.com/xap/1.0/\0<rdf:RDF xmlns:rdf="rdf"><rdf:Description GpsLatitude="${latitude}" GpsLongitude="${longitude}" RelativeAltitude="${heightM}"
+    FocalLengthIn35mmFormat="40" GimbalYawDegree="0" GimbalPitchDegree="-90" GimbalRollDegree="0"/></rdf:RDF>`);
+  const header = Buffer.from([0xff, 0xd8, 0xff, 0xe1, (segment.length + 2) >> 8, (segment.length + 2) & 0xff]);
+  return { name, mimeType: "image/jpeg", buffer: Buffer.concat([header, segment, image.subarray(2)]) };
 }

@@ -10,9 +10,11 @@ import { after, test } from "node:test";
 import { By, WebDriver } from "selenium-webdriver";
 import { Executor, HttpClient } from "selenium-webdriver/http/index.js";
 import { findFreePort } from "selenium-webdriver/net/portprober.js";
+import { LANDMARK_COLOR, getLandmark, readMapColor, writeMapFile } from "./map-file.js";
 import { TIMEOUT_MS, getImagePath, startSwarm, waitUntil } from "./swarm.js";
 
-const swarm = await startSwarm();
+const ORIGIN = { latitude: -1.5, longitude: 29.5 }; // of the demo scenario
+const swarm = await startSwarm({ getArguments: (directory) => ["--map", writeMapFile(directory, "valley", ORIGIN, "WEBP")] });
 const port = await findFreePort();
 // The sandbox needs user namespaces, which containers lack. The browser opens only this test's server.
 const env = { ...process.env, WEBKIT_DISABLE_SANDBOX_THIS_IS_DANGEROUS: "1", WEBKIT_DISABLE_COMPOSITING_MODE: "1", XDG_DATA_HOME: swarm.directory, XDG_CACHE_HOME: swarm.directory };
@@ -84,6 +86,20 @@ test("sends a text and a photo", OPTIONS, async () => {
   await expectDecoded(".photo img");
   await expectText("#message-list", /Delivered[^]*Delivered/);
   await checkPage("chat");
+});
+
+test("shows the offline map, and marks a hazard on it", OPTIONS, async () => {
+  await openPage("/?as=h8");
+  await expectText("#coverage", /\d drones? in range/);
+  await clickButton("Map");
+  await expectText("#map-attribution", /© Valley survey & friends/);
+  await checkPage("map");
+  await clickButton("Mark a hazard");
+  await findVisible("#hazard-dialog button:not([aria-disabled])", "Power line");
+  await clickButton("Power line");
+  assert.equal((await swarm.awaitIncident("kind=marker")).name, "Hazard: Power line");
+  await waitUntil("the landmark is drawn at its position", async () => (
+    (await driver.executeScript(`return (${readMapColor})(arguments[0])`, { position: getLandmark(ORIGIN), scale: 1 })).every((value, index) => Math.abs(value - LANDMARK_COLOR[index]) < 25)));
 });
 
 test("sends a mayday, and decodes the siren for another's", OPTIONS, async () => {

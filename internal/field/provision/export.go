@@ -16,6 +16,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/secretfile"
 	"github.com/vuhara/swarmnet/internal/field"
 	"github.com/vuhara/swarmnet/internal/identity"
+	"github.com/vuhara/swarmnet/internal/mission/tiles"
 )
 
 const (
@@ -29,6 +30,7 @@ type exporter struct {
 	*Templates
 	registry     *identity.Registry
 	addressCount int
+	maps         *tiles.Exporter
 }
 
 // ExportDevices writes outputDirectory/ID for each of devices. It replaces the configuration and the addresses
@@ -41,7 +43,11 @@ func ExportDevices(registry *identity.Registry, devices []identity.Device, outpu
 	if err := registry.CompleteGroupKey(); err != nil {
 		return err
 	}
-	e := exporter{templates, registry, countAddresses(registry)}
+	maps, err := tiles.NewExporter(filepath.Join(registry.GetDirectory(), tiles.DirectoryName))
+	if err != nil {
+		return err
+	}
+	e := exporter{templates, registry, countAddresses(registry), maps}
 	group, ctx := errgroup.WithContext(context.Background())
 	group.SetLimit(exportConcurrency)
 	for _, device := range devices {
@@ -59,6 +65,11 @@ func (e exporter) exportDevice(device identity.Device, directory string) error {
 	// The installer refuses a directory without addressFile, so that file is written last, and only for a valid configuration.
 	if err := os.RemoveAll(filepath.Join(directory, addressFile)); err != nil {
 		return err
+	}
+	if !device.ID.IsDrone() {
+		if err := e.maps.ExportMaps(filepath.Join(directory, tiles.DirectoryName)); err != nil {
+			return fmt.Errorf("export the maps of %s: %w", device.ID, err)
+		}
 	}
 	template := e.configs[device.Role]
 	config, err := writeConfig(device.ID, directory, e.expandTemplate(template.text, device.ID))

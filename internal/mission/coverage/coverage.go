@@ -2,8 +2,11 @@
 package coverage
 
 import (
+	"bytes"
+	"encoding/json"
 	"image"
 	"image/color"
+	"image/png"
 	"math"
 	"math/bits"
 	"slices"
@@ -78,6 +81,19 @@ type View struct {
 	Bounds Bounds          // of Image
 	// The areas are those of the whole map. SearchedM2 includes WeakM2. InconclusiveM2 was in view, but is neither searched nor a gap.
 	SearchedM2, WeakM2, InconclusiveM2, GapM2 float64
+}
+
+// MarshalJSON returns what the pages draw, with the image as a PNG file.
+func (v View) MarshalJSON() ([]byte, error) {
+	var encoded bytes.Buffer
+	if err := (&png.Encoder{CompressionLevel: png.BestSpeed}).Encode(&encoded, v.Image); err != nil {
+		return nil, err
+	}
+	return json.Marshal(map[string]any{
+		"image": encoded.Bytes(), "has_ground": slices.Max(v.Image.Pix) > 0,
+		"searched_m2": v.SearchedM2, "weak_m2": v.WeakM2, "inconclusive_m2": v.InconclusiveM2, "gap_m2": v.GapM2,
+		"bounds": map[string]float64{"left": v.Bounds.Left, "bottom": v.Bounds.Bottom, "right": v.Bounds.Right, "top": v.Bounds.Top},
+	})
 }
 
 // Draw returns an image that contains bounds and has at most about maxSide pixels on each side.

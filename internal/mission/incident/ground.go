@@ -6,13 +6,20 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/realtime"
 	"github.com/vuhara/swarmnet/internal/mission/coverage"
+	"github.com/vuhara/swarmnet/internal/mission/event"
 	"github.com/vuhara/swarmnet/internal/mission/fold"
+	"github.com/vuhara/swarmnet/internal/mission/replica"
+	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/service"
 )
+
+// PageSidePixels is the maxSide of DrawCoverage for the pages.
+const PageSidePixels = 1024
 
 // storedGround is the searched ground of one event.
 type storedGround struct {
@@ -20,7 +27,8 @@ type storedGround struct {
 	client.Coverage
 }
 
-// groundMap draws the searched ground on a command post.
+// groundMap draws the searched ground. A command post stores a record of each event's ground. A rescuer's handheld has
+// only its team's ground, and reads the events themselves, because it evicts those and nothing would delete a record.
 type groundMap struct {
 	// shown lacks the ground that drawGround has yet to read, and never has any that was withdrawn.
 	shown                   *coverage.Map
@@ -28,7 +36,11 @@ type groundMap struct {
 	redrawRequests, redrawn chan struct{}
 	// withdrawnJobs holds those of the stored ground, as far as drawGround has read it.
 	withdrawnJobs jobSet
+	// isViewed is set by the first DrawCoverage. A rescuer's handheld reads no stored event for the map before that.
+	isViewed atomic.Bool
 }
+
+func (l *Log) storesGround() bool { return l.handheld.GetContact().IsCommandPost }
 
 // jobSet holds job IDs, each with the address of the handheld that named it.
 type jobSet map[[2]string]bool
@@ -54,13 +66,13 @@ type groundChange struct {
 }
 
 func (r *refold) readGroundChanges() (changes []groundChange, _ error) {
-	if !r.viewpoint.Roster.GetContact(r.viewpoint.Self).IsCommandPost {
-		return nil, nil
-	}
 	var keys []string
 	for _, ground := range fold.ListGround(r.viewpoint.Roster, slices.Collect(maps.Values(r.events))) {
 		key := groundPrefix + ground.ID.String()
 		keys, changes = append(keys, key), append(changes, groundChange{key, storedGround{ground.Sender, ground.Coverage}, ground.IsWithdrawn})
+	}
+	if !r.storesGround() { // drawing a scan again changes nothing
+		return changes, nil
 	}
 	values, err := r.readValues(r.ctx, keys)
 	var index int
@@ -74,15 +86,14 @@ func (r *refold) readGroundChanges() (changes []groundChange, _ error) {
 func (l *Log) storeGround(changes []groundChange) {
 	for _, change := range changes {
 		l.index.changeCount++
+		if l.storesGround() {
+			l.writeGroundRecord(change)
+		}
 		if change.isWithdrawn {
-			l.delete(change.key)
-			l.ground.shown, l.ground.footprintCount = &coverage.Map{}, l.ground.footprintCount-len(change.ground.Scans)
+			l.ground.shown = &coverage.Map{}
 			signalChannel(l.ground.redrawRequests)
 			continue
 		}
-		encoded, _ := json.Marshal(change.ground) // the fold admits only valid positions and times
-		l.put(change.key, encoded)
-		l.ground.footprintCount += len(change.ground.Scans)
 		l.withdrawJobs(change.ground)
 		for _, scan := range change.ground.Scans {
 			if !l.ground.withdrawnJobs.hasScan(change.ground.Sender, scan) {
@@ -90,6 +101,18 @@ func (l *Log) storeGround(changes []groundChange) {
 			}
 		}
 	}
+}
+
+// writeGroundRecord needs the mutex.
+func (l *Log) writeGroundRecord(change groundChange) {
+	if change.isWithdrawn {
+		l.delete(change.key)
+		l.ground.footprintCount -= len(change.ground.Scans)
+		return
+	}
+	encoded, _ := json.Marshal(change.ground) // the fold admits only valid positions and times
+	l.put(change.key, encoded)
+	l.ground.footprintCount += len(change.ground.Scans)
 }
 
 // withdrawJobs needs the mutex.
@@ -106,7 +129,11 @@ func (l *Log) drawGround(ctx context.Context) {
 		l.mutex.RLock()
 		drawn, scanCount := l.ground.shown, 0
 		l.mutex.RUnlock()
-		err := l.visitGround(ctx, func(ground storedGround) {
+		visitGround := l.visitGround
+		if !l.storesGround() {
+			visitGround = l.visitGroundEvents
+		}
+		err := visitGround(ctx, func(ground storedGround) {
 			l.mutex.Lock()
 			defer l.mutex.Unlock()
 			l.withdrawJobs(ground)
@@ -131,10 +158,17 @@ func (l *Log) drawGround(ctx context.Context) {
 	}
 }
 
-// DrawCoverage returns an image that contains bounds and has at most about maxSide pixels on each side.
+// DrawCoverage returns an image that contains bounds and has at most about maxSide pixels on each side. It is empty
+// while the log is full, because such a log also defers the withdrawals of searched ground.
 func (l *Log) DrawCoverage(bounds Bounds, maxSide int) coverage.View {
+	if !l.storesGround() && !l.ground.isViewed.Swap(true) {
+		signalChannel(l.ground.redrawRequests)
+	}
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
+	if l.status.IsFull && !l.storesGround() {
+		return (&coverage.Map{}).Draw(coverage.Bounds(bounds), maxSide)
+	}
 	return l.ground.shown.Draw(coverage.Bounds(bounds), maxSide)
 }
 
@@ -151,6 +185,36 @@ func (l *Log) VisitFootprints(ctx context.Context, visit func(fold.Sender, clien
 			}
 		}
 	})
+}
+
+// visitGroundEvents is visitGround for a handheld that stores no record of the ground.
+func (l *Log) visitGroundEvents(ctx context.Context, visit func(storedGround)) error {
+	if !l.ground.isViewed.Load() {
+		return nil
+	}
+	var ids []message.ID
+	_ = l.handheld.FlushEvents(ctx) // the ground of an event that the disk refuses shows as unsearched
+	err := l.handheld.VisitRecords(ctx, replica.EventPrefix, func(stored service.Record) error {
+		if id, isGround := replica.MatchKind(stored.Value, event.KindGround); isGround {
+			ids = append(ids, id)
+		}
+		return checkReadable(stored)
+	})
+	if err != nil {
+		return err
+	}
+	for batch := range slices.Chunk(ids, maxFoldedCount) {
+		records, err := l.handheld.ReadEvents(ctx, batch)
+		if err != nil {
+			return err
+		}
+		for _, ground := range fold.ListGround(l.handheld.GetRoster(), records) {
+			if !ground.IsWithdrawn {
+				visit(storedGround{ground.Sender, ground.Coverage})
+			}
+		}
+	}
+	return nil
 }
 
 // visitGround calls visit with each record, written or not. It skips damaged ones, whose ground then shows as unsearched.

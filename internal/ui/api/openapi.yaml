@@ -61,6 +61,26 @@ paths:
           description: The roster.
           content: {application/json: {schema: {$ref: "#/components/schemas/Roster"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/maps:
+    get:
+      operationId: listMaps
+      summary: List the offline maps, with the mission's origin and the faults of the map files
+      responses:
+        "200": {description: The fields serve the pages and may change., content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/maps/{id}/{z}/{x}/{y}:
+    get:
+      operationId: getTile
+      summary: Get one tile of a map, in Web Mercator with y counted from the north
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+        - {name: z, in: path, required: true, schema: {type: integer, minimum: 0}}
+        - {name: x, in: path, required: true, schema: {type: integer, minimum: 0}}
+        - {name: y, in: path, required: true, schema: {type: integer, minimum: 0}}
+      responses:
+        "200": {description: The tile., content: {image/png: {}, image/jpeg: {}, image/webp: {}}}
+        "204": {description: The map has no such tile.}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/handhelds:
     get:
       operationId: listHandhelds
@@ -520,6 +540,15 @@ paths:
       responses:
         "200": {description: The crop., content: {image/jpeg: {}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/handhelds/{handheld}/coverage:
+    parameters: [{$ref: "#/components/parameters/handheld"}]
+    get:
+      operationId: getHandheldCoverage
+      summary: Get an image of the searched ground that the handheld knows, which on a rescuer's is that of its team
+      parameters: [{name: bounds, in: query, required: true, schema: {type: string}, description: "LEFT,BOTTOM,RIGHT,TOP in metres from the mission's origin."}]
+      responses:
+        "200": {description: The fields serve the pages and may change., content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/handhelds/{handheld}/alerts:
     parameters: [{$ref: "#/components/parameters/handheld"}]
     get:
@@ -751,7 +780,8 @@ components:
           type: string
           enum: [invalid_request, unauthorized, cross_site_request, not_found, method_not_allowed, too_large, unsupported_media_type, host_not_allowed,
             unknown_recipient, idempotency_key_conflict, too_many_uploads, too_many_jobs, overloaded, outbox_full, internal_error, unavailable, store_full, store_unreadable, ffmpeg_missing,
-            forbidden, https_required, handheld_revoked, recipient_revoked, input_gone, input_mismatch, conflict, attachment_unavailable, incident_changed, maydays_unknown, local_scan_unavailable]
+            forbidden, https_required, handheld_revoked, recipient_revoked, input_gone, input_mismatch, conflict, attachment_unavailable, incident_changed, maydays_unknown, local_scan_unavailable,
+            map_unreadable]
     Position:
       type: object
       required: [latitude, longitude]

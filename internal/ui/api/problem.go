@@ -9,6 +9,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/compute/photo"
 	"github.com/vuhara/swarmnet/internal/mission/incident"
 	"github.com/vuhara/swarmnet/internal/mission/roster"
+	"github.com/vuhara/swarmnet/internal/mission/tiles"
 	"github.com/vuhara/swarmnet/internal/protocol/attachment"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
@@ -51,6 +52,8 @@ var problemKinds = []struct {
 	{photo.ErrUnreadable, http.StatusUnsupportedMediaType, "unsupported_media_type", 0},
 	{photo.ErrConverterUnavailable, http.StatusServiceUnavailable, "unavailable", time.Second},
 	{service.ErrNotFound, http.StatusNotFound, "not_found", 0},
+	{tiles.ErrUnknownMap, http.StatusNotFound, "not_found", 0},
+	{tiles.ErrUnreadable, http.StatusInternalServerError, "map_unreadable", 0},
 	{errTooLarge, http.StatusRequestEntityTooLarge, "too_large", 0},
 	{errMediaType, http.StatusUnsupportedMediaType, "unsupported_media_type", 0},
 	{roster.ErrUnknownRecipient, http.StatusUnprocessableEntity, "unknown_recipient", 0},

@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/vuhara/swarmnet/internal/mission/incident"
+	"github.com/vuhara/swarmnet/internal/mission/tiles"
 	"github.com/vuhara/swarmnet/internal/scan/clips"
 	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/ui/httpserver"
@@ -46,7 +47,9 @@ type Config struct {
 	AllowPlainHTTP bool
 	// VideoPathPrefix and a handheld's ID form the path of the directory for its uploaded videos.
 	VideoPathPrefix string
-	Logger          *slog.Logger
+	// MapDirectory holds the offline maps. It may be empty or absent.
+	MapDirectory string
+	Logger       *slog.Logger
 }
 
 // Server is the HTTP server of one handheld process.
@@ -62,6 +65,7 @@ type Server struct {
 
 	incidentLogs map[*service.Handheld]*incident.Log
 	videos       map[*service.Handheld]*clips.Library
+	atlas        *tiles.Atlas // open during Serve
 }
 
 // route is one operation of the API.
@@ -113,11 +117,14 @@ func (s *Server) getRoutes() []route {
 		{pattern: "GET " + certificatePath, handler: s.newHandler(s.getCertificate), access: accessPublic},
 		{pattern: "GET /metrics", handler: monitoring, access: accessOwner},
 		{pattern: "GET /v1/roster", handler: s.newHandler(rejectParameters(s.getRoster))},
+		{pattern: "GET /v1/maps", handler: s.newHandler(rejectParameters(s.listMaps))},
+		{pattern: "GET /v1/maps/{id}/{z}/{x}/{y}", handler: s.newHandler(rejectParameters(s.getTile))},
 		{pattern: "GET /v1/handhelds", handler: s.newHandler(rejectParameters(s.listHandhelds))},
 		{pattern: "GET " + handheld, handler: s.newHandler(rejectParameters(getHandheld))},
 		{pattern: "GET " + handheld + "/positions", handler: s.newHandler(rejectParameters(listPositions))},
 		{pattern: "PUT " + handheld + "/position", handler: s.newHandler(rejectParameters(setPosition))},
 		{pattern: "GET " + handheld + "/alerts", handler: s.newHandler(s.withIncidentLog(getAlerts))},
+		{pattern: "GET " + handheld + "/coverage", handler: s.newHandler(s.withIncidentLog(getCoverage))},
 		{pattern: "GET " + handheld + "/incidents", handler: s.newHandler(s.withIncidentLog(listIncidents))},
 		{pattern: "GET " + handheld + "/incidents/picture", handler: s.newHandler(s.withIncidentLog(getIncidentPicture))},
 		{pattern: "DELETE " + handheld + "/phones/{callsign}/mayday", handler: s.newHandler(rejectParameters(s.withIncidentLog(cancelPhoneMayday))), access: accessOwner},
@@ -179,6 +186,7 @@ func (s *Server) Serve(ctx context.Context) error {
 	s.config.Logger.Info("serving HTTP API", "url", s.GetURL(), "https", s.authority != nil)
 	defer s.startIncidentLogs(ctx)()
 	defer s.openVideoLibraries(ctx)()
+	defer s.openAtlas()()
 	var tlsConfig *tls.Config
 	if s.authority != nil {
 		tlsConfig = s.authority.NewHTTPSConfig(s.config.AllowedHosts)

@@ -1,10 +1,8 @@
 package console
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"image/png"
 	"net/http"
 	"strconv"
 	"time"
@@ -19,9 +17,8 @@ import (
 )
 
 const (
-	maxClusterCount    = 5000
-	coverageSidePixels = 1024
-	attachmentTimeout  = 10 * time.Second
+	maxClusterCount   = 5000
+	attachmentTimeout = 10 * time.Second
 )
 
 // problemKinds maps each error to its response. Any other error makes the console unavailable.
@@ -127,18 +124,12 @@ func (c *Console) listClusters(request *http.Request) (map[string]any, error) {
 	return map[string]any{"cell_m": cellSideM, "clusters": append([]incident.Cluster{}, clusters...)}, err
 }
 
-func (c *Console) getCoverage(request *http.Request) (map[string]any, error) {
+func (c *Console) getCoverage(request *http.Request) (any, error) {
 	bounds, err := incident.ParseBounds(request.URL.Query().Get("bounds"))
 	if err != nil {
 		return nil, err
 	}
-	view := c.config.Incidents.DrawCoverage(bounds, coverageSidePixels)
-	var encoded bytes.Buffer
-	err = (&png.Encoder{CompressionLevel: png.BestSpeed}).Encode(&encoded, view.Image)
-	return map[string]any{
-		"image": encoded.Bytes(), "searched_m2": view.SearchedM2, "weak_m2": view.WeakM2, "inconclusive_m2": view.InconclusiveM2, "gap_m2": view.GapM2,
-		"bounds": map[string]float64{"left": view.Bounds.Left, "bottom": view.Bounds.Bottom, "right": view.Bounds.Right, "top": view.Bounds.Top},
-	}, err
+	return c.config.Incidents.DrawCoverage(bounds, incident.PageSidePixels), nil
 }
 
 func (c *Console) serveThumbnail(writer http.ResponseWriter, request *http.Request) error {

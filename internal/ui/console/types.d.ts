@@ -1,11 +1,6 @@
 // The bodies of the console's API. The rescuer page's types.d.ts has the types that they build on.
 
-/** A position on the canvas, in CSS pixels. */
-type Pixel = [number, number];
-
-interface Bounds { left: number; right: number; bottom: number; top: number }
 interface Cluster { id: string; kind: string; at: Point; count: number; probability: number }
-interface SearchedGround { image: HTMLImageElement; bounds: Bounds; searched_m2: number; weak_m2: number; gap_m2: number }
 
 interface Finding { kind: string; text: string; names?: string; at?: Point; position?: Position; radius_m: number; handheld_count: number; age_s: number }
 

@@ -110,7 +110,7 @@ interface Incident extends Sender, Handling {
   name?: string;
   text?: string;
   latest_text?: string;
-  marker?: { fields?: Record<string, string>; patients?: Record<string, string>[] };
+  marker?: { uid?: string; stale_at?: string; fields?: Record<string, string>; patients?: Record<string, string>[] };
   detection_count?: number;
   probability?: number;
   warnings?: string[];
@@ -190,6 +190,25 @@ interface Pairing {
   certificate_qr_code?: string;
   certificate_sha256?: string;
 }
+
+/** A position on the canvas, in CSS pixels. */
+type Pixel = [number, number];
+interface Bounds { left: number; right: number; bottom: number; top: number }
+interface SearchedGround { image: HTMLImageElement; has_ground: boolean; bounds: Bounds; searched_m2: number; weak_m2: number; gap_m2: number }
+
+interface TileMap {
+  id: string;
+  attribution?: string;
+  min_zoom: number;
+  max_zoom: number;
+  tile_pixels: number;
+  bounds: { west: number; south: number; east: number; north: number };
+}
+
+/** The legend shows symbol. The map draws glyph, which defaults to symbol, within a circle or a polygon of cornerCount corners. */
+interface MapStyle { color: string; label: string; symbol: string; glyph?: string; cornerCount?: number }
+/** A doubtful feature is drawn hollow: its position is old or somebody else's, or it is not sent. */
+interface MapFeature { position?: Position; style: MapStyle; label?: string; isDoubtful?: boolean; incident?: Incident; createDetails?: () => Children }
 
 /** The CSS class and the text of a state. */
 interface Label { style: string; text: string }

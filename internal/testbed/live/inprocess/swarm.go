@@ -64,6 +64,8 @@ type Options struct {
 	Tuning assembly.Tuning
 	// Address is that of the API. The default is a free port on loopback.
 	Address string
+	// MapDirectory holds the offline maps of the API.
+	MapDirectory string
 	// Adapt may replace the layers of each handheld before the service gets it.
 	Adapt func(*service.Member)
 	// WrapStore may replace the store that all layers of a node use.
@@ -134,6 +136,7 @@ func (s *Swarm) RestartAfter(editStore func(directory string) error) {
 	server, err := api.Listen(api.Config{
 		Service: s.Service, Address: s.Options.Address, Token: token, AllowedHosts: []string{"handheld.test"},
 		AuthorityFile: filepath.Join(s.directory, "authority.pem"), VideoPathPrefix: filepath.Join(s.directory, "videos-"), Logger: Logger,
+		MapDirectory: s.Options.MapDirectory,
 	})
 	require.NoError(s.t, err)
 	s.Server, s.Endpoint = server, client.Endpoint{URL: server.GetURL(), Token: token}

@@ -20,6 +20,7 @@ func (h *handheldRole) serveAPI() error {
 		Service: h.service, Address: p.APIAddress, Token: p.Interactive.Token, Logger: p.logger,
 		AuthorityFile:   p.DataDirectory + "-https-authority.pem",
 		VideoPathPrefix: p.DataDirectory + "-videos-",
+		MapDirectory:    p.Interactive.MapDirectory,
 	})
 	if err != nil {
 		return err

@@ -83,6 +83,7 @@ type Interactive struct {
 	ScanCoreCount int    // on which the handhelds of each process scan images themselves
 	// TAKDirectory receives the gateways' certificate authorities and data packages. Empty selects plain TCP.
 	TAKDirectory string
+	MapDirectory string // of the pages' offline maps
 }
 
 // Command is an instruction of the launcher. One field is set.

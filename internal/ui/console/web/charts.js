@@ -1,8 +1,8 @@
 // Time series of jobs, the share on time, latency, refusals and backlog.
 
+import { beginDrawing, getRoundStep } from "/assets/canvas.js";
 import { createNode, getElement, render } from "/assets/dom.js";
 import { onChange } from "/assets/state.js";
-import { beginDrawing, getRoundStep } from "./canvas.js";
 import { formatNumber } from "./format.js";
 import { MUTED_COLOR } from "./style.js";
 import { getViewAgeSeconds, isCurrent, swarm } from "./swarm.js";

@@ -6,6 +6,7 @@ import { askConfirmation } from "/assets/dialog.js";
 import { createNode, getElement, render } from "/assets/dom.js";
 import { describePhones, describeProgress, formatCount, formatMissing, formatName, formatProbability, formatStatus, formatTime, isPosition, joinParts } from "/assets/format.js";
 import { createLocation, createSenderLocation, createSightingPeople } from "/assets/people.js";
+import { createHazardActions } from "/assets/hazards.js";
 import { onChange, scheduleRender, state } from "/assets/state.js";
 import { createActionButton, createLabel, createMarkerFields, createWarnings, runAction } from "/assets/widgets.js";
 import { countUnseenCrops } from "./crops.js";
@@ -158,7 +159,7 @@ function renderDetails() {
     incident.kind === "survivor" && createNode("p", {}, formatProbability(incident)),
     createIncidentLocation(incident),
     createNode("p.muted", {}, formatHandling(incident)),
-    incident.kind !== "marker" && createActions(incident),
+    incident.kind === "marker" ? createHazardActions(incident) : createActions(incident),
     incident.actions?.map((action) => createAction(incident, action)),
     incident.sightings?.map(createSighting)));
 }

@@ -1,47 +1,23 @@
 // Draws the layers of the map. Each function takes a context, the viewport and the latest view.
 
 import { formatName } from "/assets/format.js";
-import { getRoundStep } from "./canvas.js";
+import { drawLabel, drawUncertainty, isVisible, traceCircle } from "/assets/map-draw.js";
+import { BACKGROUND_COLOR, INCIDENT_KINDS } from "/assets/map-style.js";
 import { isLikely } from "./format.js";
-import { ADVICE_COLOR, COVERAGE_CLASSES, DRONE_STATES, FINDING_COLORS, INCIDENT_KINDS, LINK_CLASSES, MUTED_COLOR, PHONE_STATES } from "./style.js";
+import { ADVICE_COLOR, COVERAGE_CLASSES, DRONE_STATES, FINDING_COLORS, LINK_CLASSES, PHONE_STATES } from "./style.js";
 
 /** @typedef {CanvasRenderingContext2D} Context */
-/** @typedef {import("./viewport.js").Viewport} Viewport */
+/** @typedef {import("/assets/viewport.js").Viewport} Viewport */
 
-const GAP_COLOR = "#06090d";
-const COVERAGE_COLOR = "#111c28";
-const GRID_COLOR = "#ffffff0d";
+// The second color shows through translucent tiles.
+const [COVERAGE_COLOR, TILED_COVERAGE_COLOR] = ["#111c28", "#0f2238"];
 // Drones and maydays are labelled when at most this many are visible.
 const MAX_LABELLED_COUNT = 40;
 
-/** @param {Context} context @param {Pixel} center @param {number} radius */
-function traceCircle(context, [x, y], radius) {
-  context.beginPath();
-  context.arc(x, y, radius, 0, 2 * Math.PI);
-}
-
-/** @param {Viewport} viewport @param {Pixel} pixel */
-function isVisible(viewport, [x, y], margin = 20) {
-  return x > -margin && y > -margin && x < viewport.width + margin && y < viewport.height + margin;
-}
-
-/** @param {Context} context @param {string} text @param {number} x @param {number} y @param {string} color */
-function drawLabel(context, text, x, y, color, align = "center") {
-  Object.assign(context, { textAlign: align, textBaseline: "middle", lineWidth: 3, lineJoin: "round", strokeStyle: GAP_COLOR, fillStyle: color });
-  context.strokeText(text, x, y);
-  context.fillText(text, x, y);
-}
-
-/** @param {Context} context @param {Viewport} viewport */
-export function drawBackground(context, viewport) {
-  context.fillStyle = GAP_COLOR;
-  context.fillRect(0, 0, viewport.width, viewport.height);
-}
-
-/** @param {Context} context @param {Viewport} viewport @param {MapView} view */
-export function drawCoverage(context, viewport, view) {
+/** @param {Context} context @param {Viewport} viewport @param {MapView} view @param {boolean} hasTiles */
+export function drawCoverage(context, viewport, view, hasTiles) {
   const radius = view.reach_m * viewport.scale;
-  context.fillStyle = COVERAGE_COLOR;
+  context.fillStyle = hasTiles ? TILED_COVERAGE_COLOR : COVERAGE_COLOR;
   for (const { at, state } of view.drones) {
     if (at && DRONE_STATES[state].isFresh && isVisible(viewport, viewport.toScreen(at), radius)) {
       traceCircle(context, viewport.toScreen(at), radius);
@@ -50,25 +26,9 @@ export function drawCoverage(context, viewport, view) {
   }
 }
 
-/**
- * Draws grid lines and a scale bar of one grid step.
- * @param {Context} context @param {Viewport} viewport
- */
-export function drawGrid(context, viewport) {
-  const stepMetres = getRoundStep(50 / viewport.scale);
-  const step = stepMetres * viewport.scale;
-  context.fillStyle = GRID_COLOR;
-  for (let x = viewport.toScreenX(0) % step; x < viewport.width; x += step) context.fillRect(Math.round(x), 0, 1, viewport.height);
-  for (let y = viewport.toScreenY(0) % step; y < viewport.height; y += step) context.fillRect(0, Math.round(y), viewport.width, 1);
-  context.fillStyle = MUTED_COLOR;
-  context.fillRect(viewport.width - 16 - step, viewport.height - 16, step, 2);
-  const length = stepMetres < 1000 ? `${stepMetres} m` : `${stepMetres / 1000} km`;
-  drawLabel(context, `${length} · north is up`, viewport.width - 16, viewport.height - 26, MUTED_COLOR, "right");
-}
-
 /** @param {Context} context @param {Viewport} viewport @param {MapView} view */
 export function drawLinks(context, viewport, view) {
-  Object.assign(context, { lineWidth: 1 / devicePixelRatio, globalAlpha: Math.min(1, 0.65 * devicePixelRatio) });
+  Object.assign(context, view.drones.length <= MAX_LABELLED_COUNT ? { lineWidth: 1.5 } : { lineWidth: 1 / devicePixelRatio, globalAlpha: Math.min(1, 0.65 * devicePixelRatio) });
   let limitSeconds = Infinity;
   for (const linkClass of [...LINK_CLASSES].reverse()) {
     context.strokeStyle = linkClass.color;
@@ -162,15 +122,9 @@ export function drawFindings(context, viewport, view) {
     const [x, y] = viewport.toScreen(view.command_post);
     Object.assign(context, { fillStyle: "#ffffff", textAlign: "center", textBaseline: "middle" });
     context.fillRect(x - 11, y - 8, 22, 16);
-    context.fillStyle = GAP_COLOR;
+    context.fillStyle = BACKGROUND_COLOR;
     context.fillText("CP", x, y + 1);
   }
-}
-
-/** @param {Context} context @param {Viewport} viewport @param {SearchedGround} searched */
-export function drawSearchedGround(context, viewport, { image, bounds: { left, right, bottom, top } }) {
-  context.imageSmoothingEnabled = (right - left) * viewport.scale < image.width; // a reduction must not skip a narrow gap
-  context.drawImage(image, viewport.toScreenX(left), viewport.toScreenY(top), (right - left) * viewport.scale, (top - bottom) * viewport.scale);
 }
 
 /**
@@ -186,7 +140,7 @@ export function drawClusters(context, viewport, clusters) {
     traceCircle(context, [x, y], 5 + 2.2 * label.length);
     context.fillStyle = color;
     context.fill();
-    context.fillStyle = GAP_COLOR;
+    context.fillStyle = BACKGROUND_COLOR;
     context.fillText(label, x, y + 1);
   }
 }
@@ -200,23 +154,17 @@ export function drawIncidents(context, viewport, incidents) {
     const { color, symbol } = INCIDENT_KINDS[selected];
     const isMayday = selected === "mayday";
     const isLabelled = isMayday && incidents.filter(({ at }) => at && isVisible(viewport, viewport.toScreen(at))).length <= MAX_LABELLED_COUNT;
-    for (const { kind, at, callsign, handheld } of incidents) {
+    for (const { kind, at, callsign, handheld, position } of incidents) {
       if (kind !== selected || !at || !isVisible(viewport, viewport.toScreen(at))) continue;
+      drawUncertainty(context, viewport, at, position?.uncertainty_m, color);
       const [x, y] = viewport.toScreen(at);
       traceCircle(context, [x, y], isMayday ? 10 : 7);
       Object.assign(context, { fillStyle: color, textAlign: "center", textBaseline: "middle" });
       context.fill();
-      context.fillStyle = isMayday ? "#ffffff" : GAP_COLOR;
+      context.fillStyle = isMayday ? "#ffffff" : BACKGROUND_COLOR;
       context.fillText(symbol, x, y + 1);
       const [offset, align] = x < viewport.width / 2 ? [14, "left"] : [-14, "right"];
       if (isLabelled) drawLabel(context, `MAYDAY ${formatName({ callsign, handheld })}`, x + offset, y, "#ffd7d9", align);
     }
   }
-}
-
-/** @param {Context} context @param {Viewport} viewport @param {Point} at */
-export function drawSelection(context, viewport, at) {
-  Object.assign(context, { strokeStyle: "#ffffff", lineWidth: 1.5 });
-  traceCircle(context, viewport.toScreen(at), 13);
-  context.stroke();
 }

@@ -2,6 +2,7 @@
 
 import { formatAge, formatCount, formatFinding, formatName, formatPercent, formatProbability, formatStatus, formatTime, joinParts } from "/assets/format.js";
 import { getContactAgeSeconds, isPhoneConnected } from "/assets/handheld.js";
+import { isHazard } from "/assets/hazards.js";
 import { DRONE_STATES } from "./style.js";
 import { getAgeSeconds, getViewAgeSeconds, swarm } from "./swarm.js";
 
@@ -34,7 +35,7 @@ export function formatTitle(incident) {
     message: `Urgent from ${formatSender(incident)}`,
     survivor: formatFinding(incident),
     reference: "",
-    marker: `Marker ${incident.name ?? ""} from ${formatSender(incident)}`,
+    marker: `${isHazard(incident) ? "" : "Marker "}${incident.name ?? ""} from ${formatSender(incident)}`,
   }[incident.kind];
 }
 

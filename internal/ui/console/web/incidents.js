@@ -7,6 +7,7 @@ import { saveBlob } from "/assets/file-card.js";
 import { formatBatch, formatProbability } from "/assets/format.js";
 import { isOpen } from "/assets/incidents.js";
 import { createSightingPeople, listSightings } from "/assets/people.js";
+import { INCIDENT_KINDS } from "/assets/map-style.js";
 import { onChange } from "/assets/state.js";
 import { createActionButton, createOffsetPager } from "/assets/widgets.js";
 import { createIncidentLocation, openIncident } from "./details.js";
@@ -14,7 +15,7 @@ import { formatHandling, formatNumber, formatSender, formatText, formatTitle, is
 import { PAGE_LENGTH, holdListing, listing, refreshIncidents, selectIncidents } from "./listing.js";
 import { sendResponse } from "./responses.js";
 import { openReview } from "./review.js";
-import { INCIDENT_KINDS, MUTED_COLOR } from "./style.js";
+import { MUTED_COLOR } from "./style.js";
 import { swarm } from "./swarm.js";
 
 const EXPORT_FILES = { GeoJSON: "incidents.geojson", CSV: "incidents.csv", "People and footprints": "search.geojson" };

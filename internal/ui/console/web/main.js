@@ -19,7 +19,7 @@ import { lookupPoller } from "/assets/incidents.js";
 import { onChange, state } from "/assets/state.js";
 import { formatArea, formatNumber } from "./format.js";
 import { listingPoller, selectionPoller } from "./listing.js";
-import { clusterPoller, extentPoller, getSearchedGround, searchedGroundPoller } from "./map.js";
+import { clusterPoller, extentPoller, map } from "./map.js";
 import { reviewPoller, tilePoller } from "./review.js";
 import { DRONE_STATES } from "./style.js";
 import { countUrgentMessages, getViewAgeSeconds, swarm, viewPoller } from "./swarm.js";
@@ -38,7 +38,7 @@ function listFigures(view) {
   const heard = view?.heard_drone_count ? view : null;
   const onTime = view?.recent_job_count ? `${onTimePercent}% of ${formatNumber(view.recent_job_count)}` : !view?.is_collecting && "no scans";
   const onTimePeriod = view?.recent_duration_s && view.recent_duration_s < ON_TIME_WINDOW_SECONDS ? `${Math.ceil(view.recent_duration_s)} s` : "minute";
-  const searched = getSearchedGround();
+  const { searched } = map;
   const phones = state.positions.filter(({ phone }) => phone);
   return [
     ["drone", "Drones reporting", view && `${formatNumber(reportingCount)} of ${formatNumber(view.drone_count)}`],
@@ -75,7 +75,8 @@ function renderHeader() {
 
 onChange(renderHeader);
 await startSession();
-[viewPoller, listingPoller, selectionPoller, reviewPoller, tilePoller, clusterPoller, extentPoller, searchedGroundPoller].forEach((poller) => poller.start(POLL_INTERVAL_MS));
+[viewPoller, listingPoller, selectionPoller, reviewPoller, tilePoller, extentPoller].forEach((poller) => poller.start(POLL_INTERVAL_MS));
+map.start([clusterPoller]);
 await connectHandheld(await new Promise((resolve) => onChange(() => swarm.view && resolve(swarm.view.handheld_id))));
 followInbox((deliveries) => {
   saveUnread();

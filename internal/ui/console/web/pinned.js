@@ -4,13 +4,13 @@ import { setAlarms } from "/assets/alarm.js";
 import { createNode, getElement, render } from "/assets/dom.js";
 import { dismissEndings, listEndings } from "/assets/endings.js";
 import { formatCount, formatStatus, joinParts } from "/assets/format.js";
+import { INCIDENT_KINDS } from "/assets/map-style.js";
 import { onChange, scheduleRender } from "/assets/state.js";
 import { openIncident } from "./details.js";
 import { formatHandling, formatSender, formatTitle } from "./format.js";
 import { createIncidentCard } from "./incidents.js";
 import { selectIncident } from "./listing.js";
 import { dismissFailure, listFailures } from "./responses.js";
-import { INCIDENT_KINDS } from "./style.js";
 import { countUrgentMessages, swarm } from "./swarm.js";
 
 // Likely findings sound at most this often.

@@ -1,5 +1,6 @@
 // Finds a rescuer, a team or a drone by name, and says where it is.
 
+import { projectPosition, unprojectPoint } from "/assets/atlas.js";
 import { openConversation } from "/assets/chat.js";
 import { TEAM_PREFIX, foldText, getTitle, listContacts, searchAddresses } from "/assets/contacts.js";
 import { createNode, getElement, getInput, render } from "/assets/dom.js";
@@ -10,7 +11,7 @@ import { createCoordinates } from "/assets/widgets.js";
 import { describeDrone, formatPhoneContact, formatSender } from "./format.js";
 import { map } from "./map.js";
 import { COVERAGE_CLASSES } from "./style.js";
-import { getAgeSeconds, getViewAgeSeconds, isCurrent, projectPosition, swarm, unprojectPoint } from "./swarm.js";
+import { getAgeSeconds, getViewAgeSeconds, isCurrent, swarm } from "./swarm.js";
 
 const RESULT_LIMIT = 8;
 const input = getInput("search");

@@ -31,22 +31,7 @@ export const DRONE_STATES = {
   cut_off: { color: "#b48cff", label: "cut off" },
 };
 
-/** @type {Record<string, {color: string, label: string, symbol: string}>} */
-export const INCIDENT_KINDS = {
-  mayday: { color: "#ff3b47", label: "mayday", symbol: "!" },
-  message: { color: "#ffb547", label: "urgent message", symbol: "!" },
-  survivor: { color: "#4ade80", label: "likely or confirmed finding", symbol: "✚" },
-  unlikely: { color: "#8f9a6b", label: "less probable finding", symbol: "?" },
-  marker: { color: "#7fb7ff", label: "marker", symbol: "◆" },
-};
-
 /** @type {Record<string, string>} */
 export const FINDING_COLORS = { partition: "#b48cff", gap: "#ff5c66", overload: "#ff8a2b", silent: "#ff5c66", fault: "#ffb547", unheard: "#93a4b8" };
 export const ADVICE_COLOR = "#5ee7ff";
 export const MUTED_COLOR = "#93a4b8";
-export const SEARCH_CLASSES = [
-  { color: "#2f7a4d", label: "seen well" },
-  { color: "#8f8430", label: "seen poorly" },
-  { color: "#584c85", label: "in view, not searched" },
-  { color: "#ff8a2b", label: "gap between scans" },
-];

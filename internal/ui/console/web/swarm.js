@@ -1,7 +1,6 @@
 // What the command post knows of the swarm. Polling also keeps the drones' reports subscribed.
 
 import { requestJSON } from "/assets/api.js";
-import { METRES_PER_DEGREE } from "/assets/format.js";
 import { setChangeCount } from "/assets/incidents.js";
 import { Poller, state } from "/assets/state.js";
 
@@ -23,17 +22,6 @@ export const isCurrent = () => Boolean(swarm.view && !swarm.error && swarm.view.
 export const getViewAgeSeconds = () => (swarm.error ? (Date.now() - swarm.receivedAt) / 1000 : 0);
 /** @param {string} time by the command post's clock */
 export const getAgeSeconds = (time) => (Date.parse(swarm.view?.time ?? time) - Date.parse(time)) / 1000 + getViewAgeSeconds();
-
-/** @param {Position} origin */
-const getLongitudeScale = (origin) => METRES_PER_DEGREE * Math.cos((origin.latitude * Math.PI) / 180);
-/** @param {number} degrees */
-const wrapLongitude = (degrees) => ((degrees + 540) % 360) - 180;
-/** @param {Position} origin @param {Position} position @returns {Point} */
-export const projectPosition = (origin, { latitude, longitude }) => (
-  { x: wrapLongitude(longitude - origin.longitude) * getLongitudeScale(origin), y: (latitude - origin.latitude) * METRES_PER_DEGREE });
-/** @param {Position} origin @param {Point} point @returns {Position} */
-export const unprojectPoint = (origin, { x, y }) => (
-  { latitude: origin.latitude + y / METRES_PER_DEGREE, longitude: wrapLongitude(origin.longitude + x / getLongitudeScale(origin)) });
 
 export const countUrgentMessages = () => (swarm.view ? swarm.view.pinned.filter(({ kind }) => kind === "message").length + swarm.view.omitted_message_count : 0);
 

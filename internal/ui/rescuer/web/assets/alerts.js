@@ -5,6 +5,7 @@ import { askConfirmation } from "./dialog.js";
 import { createNode, getElement, render } from "./dom.js";
 import { formatAge, formatFinding, formatName, formatPosition, formatTime, joinParts } from "./format.js";
 import { getPositionAgeSeconds, isPhoneConnected } from "./handheld.js";
+import { isHazard } from "./hazards.js";
 import { createIncidentPoller, getEndState, isOpen, isOwnAssignee, isOwnAssignment, log, reloadAlerts } from "./incidents.js";
 import { getDirection, getDistance } from "./location.js";
 import { navigate } from "./navigation.js";
@@ -13,7 +14,7 @@ import { createOrigin, createReports } from "./reports.js";
 import { createResponses } from "./responses.js";
 import { onChange, state } from "./state.js";
 import { loadValue, saveValue } from "./storage.js";
-import { createActionButton, createCount, createMarkerFields, createOffsetPager } from "./widgets.js";
+import { createActionButton, createCount, createMapButton, createMarkerFields, createOffsetPager } from "./widgets.js";
 
 const SHOWN_POSITION_LIMIT = 100;
 const DISTANCE_STEP_METRES = 100;
@@ -59,7 +60,7 @@ export function formatRelease(incident) {
 }
 
 /** @param {Incident | Briefing} located @param {string} [time] of a last known position */
-function createDestination({ position, position_source: source, sender_position: senderPosition }, time) {
+export function createDestination({ position, position_source: source, sender_position: senderPosition }, time) {
   return [
     createSenderLocation(senderPosition, getDirection(senderPosition)),
     createLocation(position, source, senderPosition ? "" : getDirection(position), source === "last_known" && time ? formatTime(time) : ""),
@@ -80,7 +81,7 @@ function createEmergencyCard(incident) {
   return createNode(`article.card.${isActive ? "emergency" : ""}`, { key: incident.id, id: incident.id },
     createNode("h3", {}, isActive ? `MAYDAY ${formatName(incident)}` : `${formatEndTitle(incident)} at ${formatTime(endedAt)}`),
     incident.text && createNode("p.text", {}, incident.text),
-    isActive && createDestination(incident, incident.position_at),
+    isActive && [createDestination(incident, incident.position_at), createMapButton(incident)],
     createOrigin(incident),
     createResponses(incident),
     isActive && incident.sender === state.status.id && !state.status.phone
@@ -88,12 +89,18 @@ function createEmergencyCard(incident) {
 }
 
 /** The command post knows best where to go, unless this handheld has a mayday that it has not yet acted on. @param {Incident} incident */
-function createAssignmentCard(incident) {
+export function getAssignmentLocation(incident) {
   const hasNewerPosition = incident.kind === "mayday" && incident.status === "new" && incident.position && !incident.position_source;
+  return hasNewerPosition ? { sender_position: incident.briefing?.sender_position, ...incident } : incident.briefing ?? incident;
+}
+
+/** @param {Incident} incident */
+function createAssignmentCard(incident) {
   return createNode("article.card.assignment", { key: `answer ${incident.id}`, id: `answer-${incident.id}` },
     createNode("h3", {}, "Assigned to you"),
     createNode("p.text", {}, incident.briefing?.subject ?? formatSubject(incident)),
-    createDestination(hasNewerPosition ? { sender_position: incident.briefing?.sender_position, ...incident } : incident.briefing ?? incident),
+    createDestination(getAssignmentLocation(incident)),
+    createMapButton(getAssignmentLocation(incident)),
     createResponses(incident));
 }
 
@@ -108,10 +115,11 @@ function createAnswerCard(incident) {
 /** @param {Incident} incident */
 function createMarkerCard(incident) {
   return createNode("article.card", { key: incident.id },
-    createNode("h3", {}, `Marker ${incident.name ?? ""}`),
+    createNode("h3", {}, `${isHazard(incident) ? "" : "Marker "}${incident.name ?? ""}`),
     incident.text && createNode("p.text", {}, incident.text),
     createMarkerFields(incident),
     createDestination(incident),
+    createMapButton(incident),
     createOrigin(incident));
 }
 

@@ -4,6 +4,7 @@ export const TEXT_PREFIX = "text/";
 export const IMAGE_PREFIX = "image/";
 export const BUILT_IN_PREFIX = "application/vnd.swarmnet.";
 export const MAYDAY = `${BUILT_IN_PREFIX}mayday+json`;
+export const MARKER = `${BUILT_IN_PREFIX}marker+json`;
 
 export const METRES_PER_DEGREE = 111_195;
 // A message that took longer than this to arrive says so.

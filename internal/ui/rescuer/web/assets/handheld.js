@@ -93,6 +93,7 @@ export async function connectHandheld(name) {
     new Poller(loadStatus, (result) => {
       state.error = result instanceof Error ? result : null;
       if (state.error) return;
+      state.statusReceivedAt = Date.now();
       if (state.status.address && state.status.address !== result.address) location.reload(); // another handheld has taken over this URL
       else resolve((state.status = result));
     }).start();

@@ -26,6 +26,13 @@ function getPhonePosition() {
 }
 
 const getOwnPosition = () => getPhonePosition() ?? state.status.handheld_position;
+
+/** Returns the position that directions start from, its age, and whether it is the handheld's instead of this browser's. */
+export function describeOwnPosition() {
+  const isHandheld = !getPhonePosition();
+  return { position: getOwnPosition(), isHandheld, ageSeconds: (Date.now() - (isHandheld || !fix ? state.statusReceivedAt : fix.measuredAt)) / 1000 };
+}
+
 /** Returns the position for a mayday. A paired phone without a fix may be far from its handheld, and says so. */
 export function getMaydayLocation() {
   const position = getOwnPosition();

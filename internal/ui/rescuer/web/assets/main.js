@@ -16,6 +16,7 @@ import { followInbox } from "./inbox.js";
 import { alertPoller, lookupPoller } from "./incidents.js";
 import { jobPoller } from "./jobs.js";
 import { startLocation } from "./location.js";
+import { startMap } from "./map-view.js";
 import { maydayPoller } from "./mayday.js";
 import { reportPoller } from "./reports.js";
 import { startSetup } from "./setup.js";
@@ -67,5 +68,6 @@ followInbox(() => {
 }, rewindSavedCursors);
 [alertPoller, maydayPoller, jobPoller, videoPoller, reportPoller, markerPoller, lookupPoller, createEndingPoller("survivor")].forEach((poller) => poller.start());
 startLocation();
+startMap();
 startSetup();
 if (!state.status.phone) loadHandheldSelector().catch(() => {}); // the page works without it

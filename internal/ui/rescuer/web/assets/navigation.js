@@ -3,7 +3,7 @@
 
 import { scheduleRender } from "./state.js";
 
-/** @typedef {{tab?: string, conversation?: string, overlay?: string, pane?: string}} Route */
+/** @typedef {{tab?: string, conversation?: string, overlay?: string, pane?: string, focus?: string}} Route */
 
 /** @returns {Route} */
 export const getRoute = () => history.state ?? {};

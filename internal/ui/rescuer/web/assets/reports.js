@@ -10,7 +10,7 @@ import { createLocation, createSightingPeople, listSightings } from "./people.js
 import { createResponses } from "./responses.js";
 import { scheduleRender, state } from "./state.js";
 import { loadValue, saveValue } from "./storage.js";
-import { createActionButton, createOffsetPager, createWarnings } from "./widgets.js";
+import { createActionButton, createMapButton, createOffsetPager, createWarnings } from "./widgets.js";
 
 const PAGE_LENGTH = 20;
 
@@ -72,6 +72,7 @@ function createReportCard(incident) {
     shown.map(createSighting),
     sightings.length > shown.length && createNode("button.small", { click: showAll }, `Show all ${sightings.length} sightings`),
     sightings.length && createWarnings(incident.warnings),
+    isOpen(incident) && createMapButton(incident),
     createOrigin(incident),
     createResponses(incident));
 }

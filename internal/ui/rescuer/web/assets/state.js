@@ -7,6 +7,7 @@ export const state = {
   basePath: "",
   /** @type {Status} has an empty address until the handheld first answers */
   status: { id: "", address: "", callsign: "", drones: [], inbox_cursor: 0, inbox_read_cursor: 0 },
+  statusReceivedAt: 0,
   /** @type {Error & {status?: number} | null} why the handheld did not answer the latest status request */
   error: null,
   /** @type {Contact[]} */

@@ -3,6 +3,7 @@
 import { getErrorText } from "./api.js";
 import { createNode } from "./dom.js";
 import { formatCoordinates, formatPosition, isPosition } from "./format.js";
+import { navigate } from "./navigation.js";
 import { scheduleRender } from "./state.js";
 
 const CONFIRMATION_MS = 2000;
@@ -72,6 +73,11 @@ export function createCoordinates(position) {
   return createNode("p.row.coordinates", {},
     createNode("span", {}, formatPosition(position)),
     text && createNode("button.small", { click: ({ currentTarget }) => copyText(text, currentTarget.previousSibling) }, copiedText === text ? "Copied" : "Copy"));
+}
+
+/** Returns a button that opens the rescuer's map at a position. @param {{position?: Position, sender_position?: Position}} located */
+export function createMapButton({ position, sender_position: target = position }) {
+  return isPosition(target) && createNode("button.small", { click: () => navigate({ tab: "map-view", focus: `${target.latitude},${target.longitude}` }) }, "Show on the map");
 }
 
 /**

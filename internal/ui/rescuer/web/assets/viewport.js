@@ -3,7 +3,7 @@
 const FIT_MARGIN_PIXELS = 40;
 const MIN_FIT_EXTENT_METRES = 1000;
 const [MIN_SCALE, MAX_SCALE] = [0.001, 8];
-const CLICK_TOLERANCE_PIXELS = 4;
+const CLICK_TOLERANCE_PIXELS = matchMedia("(pointer: coarse)").matches ? 12 : 4;
 const KEY_PAN_PIXELS = 80;
 
 export class Viewport {
@@ -72,13 +72,13 @@ export class Viewport {
   }
 
   /**
-   * Shows the bounds to the right of the first insetPixels of the canvas.
-   * @param {Bounds} bounds @param {number} insetPixels
+   * Shows the bounds to the right of the first insetPixels of the canvas, and above its last footerPixels.
+   * @param {Bounds} bounds @param {number} insetPixels @param {number} footerPixels
    */
-  fit({ left, right, bottom, top }, insetPixels) {
+  fit({ left, right, bottom, top }, insetPixels, footerPixels) {
     const getScale = (/** @type {number} */ pixels, /** @type {number} */ metres) => (pixels - 2 * FIT_MARGIN_PIXELS) / Math.max(metres, MIN_FIT_EXTENT_METRES);
-    this.scale = Math.max(MIN_SCALE, Math.min(getScale(this.width - insetPixels, right - left), getScale(this.height, top - bottom)));
-    this.center = { x: (left + right - insetPixels / this.scale) / 2, y: (bottom + top) / 2 };
+    this.scale = Math.max(MIN_SCALE, Math.min(getScale(this.width - insetPixels, right - left), getScale(this.height - footerPixels, top - bottom)));
+    this.center = { x: (left + right - insetPixels / this.scale) / 2, y: (bottom + top - footerPixels / this.scale) / 2 };
   }
 
   /** @param {Point} center */

@@ -21,3 +21,25 @@ export function beginDrawing(canvas) {
   context.font = "11px system-ui, sans-serif";
   return context;
 }
+
+/** Returns a canvas outside the page, whose content is composed first and then drawn as one image. */
+export function createLayer() {
+  const canvas = document.createElement("canvas");
+  return {
+    /** Clears the layer, and returns its context in the coordinates of target. @param {CanvasRenderingContext2D} target */
+    begin(target) {
+      Object.assign(canvas, { width: target.canvas.width, height: target.canvas.height });
+      const context = /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
+      context.setTransform(target.getTransform());
+      return context;
+    },
+    /** @param {CanvasRenderingContext2D} target */
+    end(target, opacity = 1) {
+      target.save();
+      target.resetTransform();
+      target.globalAlpha = opacity;
+      target.drawImage(canvas, 0, 0);
+      target.restore();
+    },
+  };
+}
