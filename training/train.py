@@ -13,7 +13,6 @@ from optimization import initialize_process, optimize_network, seed_generators
 from verifier import ProposalBuffer, compute_verifier_loss, create_verifier, load_verifier
 
 REGENERATION_STEP_COUNT = 1500
-PROPOSALS_PER_CROP = 16  # the ratio of the verifier's batch size to the first network's
 BUFFERED_PROPOSAL_COUNT = 150_000
 MIN_PROPOSAL_COUNT = 3000  # the verifier would memorize a smaller buffer
 
@@ -27,6 +26,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--verifier-checkpoint", type=Path, help="continue from this verifier.pt instead of random weights")
     parser.add_argument("--width", type=int, default=1, help="multiplies the channel counts of a network that starts from random weights")
     parser.add_argument("--teacher", type=Path, help="checkpoint.pt of a wider network, whose outputs are learned together with the labels")
+    parser.add_argument("--proposals-per-crop", type=int, default=16, help="the ratio of the verifier's batch size to the first network's; 0 for a teacher, which needs no verifier")
     parser.add_argument("--minutes", type=float, default=9)
     parser.add_argument("--batch-size", type=int, default=320, help="per process; a multiple of 4")
     parser.add_argument("--crop-side", type=int, default=192, help="a multiple of 16")
@@ -65,10 +65,12 @@ def main() -> None:
         sampler.record_false_alarms(background_confidences)
         if teacher:
             loss = loss / 2 + compute_distillation_loss(outputs, teacher_outputs)
+        if arguments.proposals_per_crop == 0:
+            return loss
         proposals.add_proposals(crops, outputs.detach(), boxes, sampler.get_coarse_mask())
         if proposals.added_count < MIN_PROPOSAL_COUNT:
             return loss
-        return loss + compute_verifier_loss(verifier, proposals, PROPOSALS_PER_CROP * len(crops))
+        return loss + compute_verifier_loss(verifier, proposals, arguments.proposals_per_crop * len(crops))
 
     optimize_network(nn.ModuleList([network, verifier]), compute_batch_loss, arguments.minutes * 60, arguments.learning_rate)
     if rank == 0:
