@@ -77,6 +77,7 @@ type Incident struct {
 	DetectionCount int              `json:"detection_count,omitempty"` // distinct people
 	Confidence     float64          `json:"confidence,omitempty"`
 	Probability    float64          `json:"probability,omitempty"` // of its most probable person, over all sightings
+	Rank           float64          `json:"rank,omitempty"`        // replaces Probability in the order of review if a person recurs in neighboring frames
 	Warnings       []string         `json:"warnings,omitempty"`
 	HasThumbnail   bool             `json:"has_thumbnail,omitempty"`
 	Maydays        []MaydayMessage  `json:"maydays,omitempty"`     // in the order of sending

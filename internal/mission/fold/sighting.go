@@ -282,6 +282,9 @@ func (i *Incident) summarizeSightings(sightings []Sighting) {
 		i.Confidence, i.Warnings = max(i.Confidence, seen.Confidence), getUnion(i.Warnings, seen.Warnings)
 	}
 	for _, person := range listAllPeople(sightings) {
-		i.Probability = max(i.Probability, person.GetProbability())
+		i.Probability, i.Rank = max(i.Probability, person.GetProbability()), max(i.Rank, person.getRank())
+	}
+	if i.Rank == i.Probability {
+		i.Rank = 0
 	}
 }

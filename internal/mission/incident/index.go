@@ -25,6 +25,7 @@ type entry struct {
 	text            string // folded, for searches
 	at              *fold.Point
 	probability     float64
+	recurrenceRank  float64 // see fold.Incident.Rank
 	tieBreak        tieBreak
 	keys            []string // the IDs of its roots, apart from id
 	revision        uint64
@@ -81,12 +82,15 @@ func (e *entry) getRank() float64 {
 	return e.probability
 }
 
-// getOrder returns getRank for an open incident, and otherwise -1.
+// getOrder returns -1 for an incident that is not open. Otherwise it is getRank, raised for a recurring finding that is not refuted.
 func (e *entry) getOrder() float64 {
 	if !e.isOpen() {
 		return -1
 	}
-	return e.getRank()
+	if e.verdict == client.VerdictNotPerson {
+		return e.getRank()
+	}
+	return max(e.getRank(), e.recurrenceRank)
 }
 
 // formatTeam returns a team's name as the pages show it.
@@ -131,7 +135,7 @@ func listAnswered(record *fold.Incident) (addresses []string) {
 func newEntry(record *fold.Incident, view fold.Viewpoint) *entry {
 	added := &entry{
 		id: record.ID, kind: record.Kind, state: record.State, status: record.Status, verdict: record.Verdict, address: record.Address,
-		assigneeAddress: record.AssigneeAddress, batchID: record.GetBatchID(), at: record.At, probability: record.Probability, readers: record.Readers,
+		assigneeAddress: record.AssigneeAddress, batchID: record.GetBatchID(), at: record.At, probability: record.Probability, recurrenceRank: record.Rank, readers: record.Readers,
 		revision: record.Revision, cursor: record.Cursor, isAssigned: record.Assignee != "" && record.Status != client.ResponseClosed,
 		keys: slices.DeleteFunc(listRootIDs(record), func(id string) bool { return id == record.ID }),
 	}

@@ -99,13 +99,24 @@ func readTieBreak(reader *wire.Reader) tieBreak {
 	return tieBreak{math.Float32frombits(uint32(reader.Uint())), int32(reader.Int()), reader.Int()}
 }
 
+// These flags announce the optional fields of an entry on a page.
+const (
+	entryHasPosition = 1 << iota
+	entryHasRank
+)
+
 func appendEntry(buffer wire.Buffer, e *entry) wire.Buffer {
 	buffer = buffer.Uint(e.revision).Text(e.id).Text(e.state).Text(string(e.status)).Text(string(e.verdict)).Text(e.address).Text(e.assigneeAddress).
 		Text(e.batchID).Text(e.text).Uint(e.cursor).Fixed64(math.Float64bits(e.probability))
-	if buffer = appendTieBreak(buffer, e.tieBreak).Bool(e.at != nil); e.at != nil {
-		buffer = buffer.Int(int64(e.at.X)).Int(int64(e.at.Y)) // see fold.RoundPoint
+	var flags byte
+	var optionalFields wire.Buffer
+	if e.at != nil {
+		flags, optionalFields = flags|entryHasPosition, optionalFields.Int(int64(e.at.X)).Int(int64(e.at.Y)) // see fold.RoundPoint
 	}
-	buffer = buffer.Size(len(e.keys))
+	if e.recurrenceRank != 0 {
+		flags, optionalFields = flags|entryHasRank, optionalFields.Fixed64(math.Float64bits(e.recurrenceRank))
+	}
+	buffer = append(appendTieBreak(buffer, e.tieBreak).Byte(flags), optionalFields...).Size(len(e.keys))
 	for _, key := range e.keys {
 		buffer = buffer.Text(key)
 	}
@@ -125,8 +136,12 @@ func (p *pageOutline) visitEntries(content []byte, visit func(*entry)) {
 		e.revision, e.id, e.state, e.status, e.verdict = reader.Uint(), readText(), readText(), client.ResponseStatus(readText()), client.Verdict(readText())
 		e.address, e.assigneeAddress, e.batchID, e.text = readText(), readText(), readText(), readText()
 		e.cursor, e.probability, e.tieBreak, e.at, e.keys = reader.Uint(), math.Float64frombits(reader.Fixed64()), readTieBreak(reader), nil, e.keys[:0]
-		if reader.Bool() {
+		flags := reader.Byte()
+		if flags&entryHasPosition != 0 {
 			at.X, at.Y, e.at = float64(reader.Int()), float64(reader.Int()), at
+		}
+		if e.recurrenceRank = 0; flags&entryHasRank != 0 {
+			e.recurrenceRank = math.Float64frombits(reader.Fixed64())
 		}
 		for range reader.Count(reader.GetRemainingBytes()) {
 			e.keys = append(e.keys, readText())

@@ -1266,6 +1266,7 @@ components:
         briefing: {type: object, description: "The incident as its assignee needs it: subject, position, position_source, sender_position, tracked_at, end_state, message_ids, and message_id, which changes when the destination moves."}
         verdict: {type: string, enum: [person, not_person]}
         probability: {type: number, description: "Of the most probable person, over all independent sightings."}
+        rank: {type: number, description: "Replaces probability in the order of probability. Only a doubtful finding that recurs in neighboring frames has one."}
         batch: {$ref: "#/components/schemas/ConsoleBatch"}
         marker: {$ref: "#/components/schemas/Marker"}
         latest_text: {type: string, description: Of the latest mayday.}

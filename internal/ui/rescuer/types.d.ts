@@ -113,6 +113,7 @@ interface Incident extends Sender, Handling {
   marker?: { uid?: string; stale_at?: string; fields?: Record<string, string>; patients?: Record<string, string>[] };
   detection_count?: number;
   probability?: number;
+  rank?: number;
   warnings?: string[];
   maydays?: { sent_at: string; received_at: string }[];
   sightings?: Sighting[];

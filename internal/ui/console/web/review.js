@@ -79,6 +79,9 @@ function turnFinishedPage() {
   return isFinished;
 }
 
+/** @param {{rank?: number, probability?: number}} finding */
+const getRank = ({ rank, probability }) => rank ?? probability ?? 0;
+
 /** Returns the findings at the head of the queue that have no tile. */
 const listWaiting = () => (review.queue ?? []).filter(({ id }) => !review.tiles.some(({ incident }) => incident.id === id));
 
@@ -199,7 +202,7 @@ function createTile({ incident, verdict, error }, index) {
     createNode("button.picture", { "aria-label": `Details of ${incident.name ?? "the finding"}`, click: showDetails, style: { "--column-count": String(Math.ceil(Math.sqrt(paths.length || 1))) } },
       paths.length ? paths.map((path) => createLazyImage(path, "Possible survivor")) : "No picture"),
     createNode("p.single-line", {}, createNode("strong", {}, formatProbabilityPercent(incident.probability ?? 0)), " ",
-      createNode("span.muted", {}, joinParts(incident.state === "withdrawn" ? "Withdrawn" : (incident.assignee || !verdict && !isOpen(incident)) && formatStatus(incident), count > 1 && formatCount(count, "detection"), incident.name))),
+      createNode("span.muted", {}, joinParts(incident.state === "withdrawn" ? "Withdrawn" : (incident.assignee || !verdict && !isOpen(incident)) && formatStatus(incident), !!incident.rank && "Recurs", count > 1 && formatCount(count, "detection"), incident.name))),
     createNode("div.row", {}, Object.entries(VERDICT_LABELS).map(([value, label]) => (
       createNode(`button.small.guarded.${value}`, { "aria-pressed": String(verdict === value), click: () => judgeTile(index, value) }, label)))),
     error && createNode("p.state.problem", { role: "alert" }, error));
@@ -214,7 +217,7 @@ function renderReview() {
   document.body.classList.toggle("reviewing", isShown());
   getElement("review-open").setAttribute("aria-pressed", String(isShown()));
   const unjudged = review.tiles.filter((tile) => !isSettled(tile));
-  const betterCount = listWaiting().filter(({ probability = 0 }) => unjudged.some(({ incident }) => (incident.probability ?? 0) < probability)).length;
+  const betterCount = listWaiting().filter((waiting) => unjudged.some(({ incident }) => getRank(incident) < getRank(waiting))).length;
   const scope = review.scope.batch ? " in one batch" : review.scope.bounds ? " in one area" : "";
   render(grid, isShown() && [
     createNode("div.controls.row.wrap", {},
