@@ -17,11 +17,11 @@ import (
 const modulePrefix = "github.com/vuhara/swarmnet/"
 
 // layers lists directories from the bottom up. A package may import its own layer and earlier ones. The
-// testbed is last, so a node can learn about its links only from packets.
+// testbed and the planner are last, so a node can learn about its links only from packets.
 var layers = []string{
 	"internal/base", "internal/identity", "internal/store", "internal/net", "internal/protocol", "internal/compute",
 	"client", "internal/mission/roster", "internal/mission/event", "internal/mission/fold", "internal/mission/replica",
-	"internal/node", "internal/service", "internal/mission", "internal/scan", "internal/ui", "packaging", "internal/field", "scenarios", "internal/testbed",
+	"internal/node", "internal/service", "internal/mission", "internal/scan", "internal/ui", "packaging", "internal/field", "scenarios", "internal/testbed", "internal/planner",
 }
 
 func isWithin(directory string, roots ...string) bool {

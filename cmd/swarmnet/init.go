@@ -8,35 +8,37 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/field/provision"
 	"github.com/vuhara/swarmnet/internal/identity"
+	"github.com/vuhara/swarmnet/internal/planner"
 	"github.com/vuhara/swarmnet/internal/ui/cli"
 )
 
 type initOptions struct {
 	directory                                   *string
-	origin, deviceListPath                      string
+	origin, deviceListPath, planDirectory       string
 	droneCount, handheldCount, commandPostCount uint16
 }
 
 func init() {
 	command := &cobra.Command{
-		Use:   "init --origin LATITUDE,LONGITUDE",
+		Use:   "init --plan DIRECTORY | --origin LATITUDE,LONGITUDE",
 		Short: "Create a mission: its authority, its roster and a key for each device",
 		Long: `Init creates a mission directory. It needs no network. Keep the directory on the operator's computer:
 it holds the authority's key. "swarmnet export" writes the part that one device needs.`,
-		Example: `  swarmnet init --origin -6.16,35.75 --drones 12 --handhelds 40 --command-posts 1
+		Example: `  swarmnet init --plan plan --command-posts 1 --devices rescuers.csv
+  swarmnet init --origin -6.16,35.75 --drones 12 --handhelds 40 --command-posts 1
   swarmnet init --origin -6.16,35.75 --drones 12 --devices rescuers.csv`,
 		Args: cobra.NoArgs,
 	}
 	options, flags := &initOptions{directory: cli.AddMissionFlag(command)}, command.Flags()
 	flags.StringVar(&options.origin, "origin", "", "`LATITUDE,LONGITUDE` of any point in the mission area, in decimal degrees")
+	flags.StringVar(&options.planDirectory, "plan", "", "`DIRECTORY` that \"swarmnet plan\" wrote, which gives the origin, the channels and the default number of drones")
+	command.MarkFlagsMutuallyExclusive("origin", "plan")
 	flags.StringVar(&options.deviceListPath, "devices", "", "CSV `FILE` with the columns callsign, role and team")
 	flags.Uint16Var(&options.droneCount, "drones", 0, "number of drones, besides those of --devices")
 	flags.Uint16Var(&options.handheldCount, "handhelds", 0, "number of handhelds, besides those of --devices")
@@ -46,8 +48,13 @@ it holds the authority's key. "swarmnet export" writes the part that one device 
 }
 
 func (o *initOptions) runCommand(command *cobra.Command) error {
-	origin, err := parseOrigin(o.origin)
-	if err != nil {
+	var plan planner.Summary
+	var err error
+	if o.planDirectory != "" {
+		if plan, err = planner.ReadSummary(o.planDirectory); err != nil {
+			return err
+		}
+	} else if plan.Origin, err = geo.ParseOrigin(o.origin); err != nil {
 		return cli.WrapUsageError(command, fmt.Errorf("--origin: %w", err))
 	}
 	if entries, err := os.ReadDir(*o.directory); len(entries) > 0 {
@@ -55,7 +62,7 @@ func (o *initOptions) runCommand(command *cobra.Command) error {
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	devices, err := o.listDevices(command.ErrOrStderr())
+	devices, err := o.listDevices(command.ErrOrStderr(), plan)
 	if err != nil {
 		return err
 	}
@@ -63,9 +70,14 @@ func (o *initOptions) runCommand(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	mission.Roster.Origin = origin
+	mission.Roster.Origin = plan.Origin
 	if err := mission.Save(*o.directory); err != nil {
 		return err
+	}
+	if o.planDirectory != "" {
+		if err := os.CopyFS(filepath.Join(*o.directory, provision.TemplateDirectory), os.DirFS(filepath.Join(o.planDirectory, provision.TemplateDirectory))); err != nil {
+			return err
+		}
 	}
 	if _, err := provision.LoadTemplates(*o.directory); err != nil {
 		return err
@@ -78,25 +90,26 @@ func (o *initOptions) runCommand(command *cobra.Command) error {
 	return err
 }
 
-func parseOrigin(text string) (geo.Origin, error) {
-	latitudeText, longitudeText, _ := strings.Cut(text, ",")
-	latitude, latitudeErr := strconv.ParseFloat(strings.TrimSpace(latitudeText), 64)
-	longitude, longitudeErr := strconv.ParseFloat(strings.TrimSpace(longitudeText), 64)
-	if latitudeErr != nil || longitudeErr != nil {
-		return geo.Origin{}, fmt.Errorf("got %q, expected a latitude and a longitude in decimal degrees, such as -6.16,35.75", text)
-	}
-	return geo.Origin{Latitude: latitude, Longitude: longitude}, geo.ValidateCoordinate(latitude, longitude)
-}
-
-func (o *initOptions) listDevices(log io.Writer) (devices []identity.Device, err error) {
+func (o *initOptions) listDevices(log io.Writer, plan planner.Summary) (devices []identity.Device, err error) {
 	if o.deviceListPath != "" {
 		devices, err = readDeviceList(o.deviceListPath, log)
 		if err != nil {
 			return nil, err
 		}
 	}
+	addedCount, listedCount := int(o.droneCount), 0
+	for _, device := range devices {
+		if device.Role == identity.RoleDrone {
+			listedCount++
+		}
+	}
+	if droneCount := addedCount + listedCount; droneCount == 0 {
+		addedCount = plan.AircraftCount
+	} else if droneCount < plan.StationCount {
+		return nil, fmt.Errorf("the mission would have %d drones, but the plan has %d stations and needs %d aircraft: add drones with --drones", droneCount, plan.StationCount, plan.AircraftCount)
+	}
 	devices = slices.Concat(devices,
-		slices.Repeat([]identity.Device{{Role: identity.RoleDrone}}, int(o.droneCount)),
+		slices.Repeat([]identity.Device{{Role: identity.RoleDrone}}, addedCount),
 		slices.Repeat([]identity.Device{{Role: identity.RoleHandheld}}, int(o.handheldCount)),
 		slices.Repeat([]identity.Device{{Role: identity.RoleCommandPost}}, int(o.commandPostCount)))
 	if len(devices) == 0 {

@@ -37,6 +37,9 @@ const (
 	maxConfigFileBytes = 1 << 20
 )
 
+// DefaultLowBatteryPercent is the charge at which a drone hands over.
+const DefaultLowBatteryPercent = 25
+
 // Config holds the keys that drones and handhelds share. docs/deployment.md describes each.
 type Config struct {
 	ID               mesh.NodeID     `yaml:"id"` // optional if the mission directory holds one key
@@ -196,7 +199,7 @@ func LoadConfig(path string, isDrone bool) (Config, error) {
 
 // LoadDroneConfig reads and validates a drone's configuration file.
 func LoadDroneConfig(path string) (DroneConfig, error) {
-	c := DroneConfig{Config: newDefaultConfig(), Autopilot: AutopilotConfig{LowBatteryPercent: 25}}
+	c := DroneConfig{Config: newDefaultConfig(), Autopilot: AutopilotConfig{LowBatteryPercent: DefaultLowBatteryPercent}}
 	err := decodeFile(path, &c, &c.Config)
 	if err != nil {
 		return c, err

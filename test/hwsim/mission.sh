@@ -1,4 +1,4 @@
-# Runs in the guest. It follows docs/deployment.md and docs/radios.md with four drones and four handhelds, each in its own
+# Runs in the guest. It follows docs/deployment.md from the plan on, with four drones and four handhelds, each in its own
 # network namespace and without root. The timeouts only end a hung test: the emulation is too slow for any limit on latency.
 set -eEuo pipefail
 trap 'echo "== Failed in line $LINENO"; cat last-output; for node in $nodes; do echo "-- $node"; tail -qn 4 $node.log $node-radios.log; done' ERR
@@ -69,38 +69,43 @@ for node in $nodes; do
 	done
 done
 
-swarmnet init --origin -6.16,35.75 --drones 4 --command-posts 1 --handhelds 3 >last-output
-write_templates() {
-	cat >mission/templates/drone.yaml <<-END
-		mission_directory: .
-		position: {latitude: -6.16, longitude: 35.75\$INDEX}
-		monitor: 127.0.0.1:9464
-		cores: 1
-		radio:
-		  wifi:
-		    country: $1
-		    socket: radios.sock
-		    access: {interface: wlan0}
-		    mesh: {interface: wlan1, channels: [$2]}
-		    third: {interface: wlan2, channels: [100]}
+write_request() {
+	cat >request.yaml <<-END
+		country: $1
+		regulatory_database: /firmware/regulatory.db
+		area: {center: "-6.16, 35.75", width_m: 2900, height_m: 300}
+		radios: {$2}
+		fleet: {drones_in_air: 4, flight_minutes: 40}
+		load: {rescuers: 4, jobs_per_s: 1, messages_per_s: 5}
 	END
-	cat >mission/templates/handheld.yaml <<-END
-		mission_directory: .
-		position: {latitude: -6.161, longitude: 35.75\$INDEX}
-		radio:
-		  wifi: {country: $1, socket: radios.sock, access: {interface: wlan0}}
-	END
+}
+
+# There is no autopilot or GPS receiver, so each drone gets the position of its station, and each handheld that of d0.
+export_devices() {
 	swarmnet export >last-output
-	sed -i 's/longitude: 35.75/longitude: 35.768/' export/d[23]/drone.yaml # 2 km to the east
+	for node in $nodes; do
+		position=$(awk -F, -v station="${node/h*/d0}" '$1 == station { print "{latitude: " $2 ", longitude: " $3 "}" }' plan/stations.csv)
+		echo "position: $position" >>"export/$node/$(get_role "$node").yaml"
+	done
 	chown -R 999:999 export
 }
 
-print_step "A channel for indoors is refused"
-write_templates TZ 36
-has_output 'channel 36 at 80 MHz wide cannot be used in TZ: 5180 MHz is for indoors only' run_on d0 swarmnet radios drone --config export/d0/drone.yaml
+print_step "Plan the mission. A channel for indoors is refused"
+refusal='channel 36 at 80 MHz wide cannot be used in TZ: 5180 MHz is for indoors only'
+write_request TZ 'mesh_channel: 36, mesh_width_mhz: 80'
+has_output "$refusal" swarmnet plan request.yaml
+write_request US 'per_drone: 3, access_channels: [1, 6, 11], mesh_channel: 149'
+has_output '^The load fits' swarmnet plan request.yaml
+swarmnet init --plan plan --drones 4 --command-posts 1 --handhelds 3 >last-output
+sed -i -E '/^(data_directory|gpsd|autopilot|  endpoint|  low_battery_percent):/d; s/^  wifi:$/&\n    socket: radios.sock/' mission/templates/{drone,handheld}.yaml
+printf 'monitor: 127.0.0.1:9464\ncores: 1\n' >>mission/templates/drone.yaml
+export_devices
+
+print_step "A device refuses that channel too"
+sed 's/country: US/country: TZ/; s/\[149\]/[36]/' export/d0/drone.yaml >export/d0/indoors.yaml
+has_output "$refusal" run_on d0 swarmnet radios drone --config export/d0/indoors.yaml
 
 print_step "Start the mission"
-write_templates US 149
 for node in $nodes; do
 	run_on "$node" ip -batch "export/$node/addresses.ip"
 	start_radios "$node"
@@ -111,6 +116,7 @@ cat last-output
 has_output 'channel 149 .*width: 80 MHz' run_on d0 iw dev wlan1 info
 has_output 'txpower 24.00 dBm' run_on d0 iw dev wlan1 info >last-output
 wait_until are_pairs_on_two_channels
+[[ $(cat last-output) == "access channels: $(tail -n +2 plan/stations.csv | cut -d, -f4 | xargs)" ]]
 exchange_text h1 h2 "the first text"
 has_output 'Limitation: wlan0: no channel survey' run_on h1 swarmnet status
 

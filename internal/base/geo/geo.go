@@ -4,6 +4,8 @@ package geo
 import (
 	"fmt"
 	"math"
+	"strconv"
+	"strings"
 	"time"
 )
 
@@ -56,6 +58,17 @@ func ValidateCoordinate(latitude, longitude float64) error {
 		return nil
 	}
 	return fmt.Errorf("latitude %v and longitude %v must be within ±90 and ±180 degrees", latitude, longitude)
+}
+
+// ParseOrigin reads "LATITUDE,LONGITUDE" in decimal degrees.
+func ParseOrigin(text string) (Origin, error) {
+	latitudeText, longitudeText, _ := strings.Cut(text, ",")
+	latitude, latitudeErr := strconv.ParseFloat(strings.TrimSpace(latitudeText), 64)
+	longitude, longitudeErr := strconv.ParseFloat(strings.TrimSpace(longitudeText), 64)
+	if latitudeErr != nil || longitudeErr != nil {
+		return Origin{}, fmt.Errorf("got %q, expected a latitude and a longitude in decimal degrees, such as -6.16,35.75", text)
+	}
+	return Origin{Latitude: latitude, Longitude: longitude}, ValidateCoordinate(latitude, longitude)
 }
 
 // IsPosition reports whether a device's coordinate is valid and is not 0, 0, which stands for no fix.

@@ -241,10 +241,9 @@ func (t *candidateTable) getScore(c, reference *candidate, isJoined bool, now ti
 	if !isJoined {
 		clientCount++
 	}
-	share := clientCount / halfRateClientCount
 	s := score{
 		signalDB: min(t.estimateSNR(c, now), maxUsefulSNRDB),
-		loadDB:   10*math.Log10(1+share*share) + crowdCostDB*max(clientCount-crowdClientCount, 0) + getBusyCostDB(c.BusyPercent),
+		loadDB:   getClientCostDB(clientCount) + getBusyCostDB(c.BusyPercent),
 	}
 	if !c.isAdvertised() {
 		s.loadDB = unknownLoadDB
@@ -297,4 +296,9 @@ func (t *candidateTable) selectBest(reference *candidate, jitterDB float64, now 
 		}
 	}
 	return best, bestScore
+}
+
+func getClientCostDB(clientCount float64) float64 {
+	share := clientCount / halfRateClientCount
+	return 10*math.Log10(1+share*share) + crowdCostDB*max(clientCount-crowdClientCount, 0)
 }

@@ -21,3 +21,8 @@ func ForecastChannels(stations []geo.Point, channels []radio.ChannelInfo) []int 
 	}
 	return indexes
 }
+
+// ForecastScoreDB returns how a handheld ranks an idle drone with clientCount handhelds, to which its uplink has snrDB.
+func ForecastScoreDB(snrDB, clientCount float64) float64 {
+	return min(snrDB, maxUsefulSNRDB) - getClientCostDB(clientCount)
+}

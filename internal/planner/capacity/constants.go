@@ -1,0 +1,43 @@
+package capacity
+
+// The fitted constants. After a change to the protocol, refit the first three with tools/plan-check; see journal/planning.md.
+const (
+	// The mean demand that each resource sustains.
+	processorLimit = 0.9
+	accessLimit    = 0.8
+	meshLimit      = 0.55
+	// The mesh sustains half as much with meshHalvingCount drones, for their beacons and the delays of long paths.
+	meshHalvingCount = 190
+	// thirdRadioGain applies beyond the third radio's rate, because copies and messages then wait in separate queues.
+	thirdRadioGain = 1.8
+
+	// A link's goodput, with its collisions and retries, is the rate of an SNR that is lower by these factors.
+	accessMargin = 17
+	meshMargin   = 5.3
+	// Below the slowest rate, the goodput falls with this power of the SNR.
+	weakLinkExponent = 1.33
+	// otherCellWeight applies to another cell's airtime, whose frames collide and do not take turns.
+	otherCellWeight = 2.1
+	// A message takes accessMessageS besides its bytes, and meshMessageBytes for each hop, with its receipts.
+	accessMessageS   = 0.0005
+	meshMessageBytes = 1700
+	// A drone overhears half of an upload whose signal is overhearingMargin weaker there than at the uploader's drone.
+	overhearingMargin = 3.5
+)
+
+// The constants that follow from the Wi-Fi model, the protocol and the reference scenarios.
+const (
+	// sensedSNR is where a radio senses a preamble, and meshSensingM the distance at which it senses one of the mesh.
+	sensedSNR, meshSensingM = 2.5, 5800
+	// fullRateSNR is that of the fastest rate with a handheld's margin.
+	fullRateSNR = 600
+	// accessMessageBytes is a mean message on its way up and down.
+	accessMessageBytes = 600
+	// A drone works with its neighborCount nearest, which as standbys do standbyShare of its scans.
+	neighborCount, standbyShare = 3, 0.55
+	// Beside a mesh of 20 MHz, two drones within accessPathM also use accessPathShare of their common access channel.
+	accessPathM, accessPathShare = 1200, 0.5
+	// The shares of the recipients of messages. The others are in the sender's team.
+	nearbyShare, nearbyDistanceM    = 0.2, 600
+	anywhereShare, commandPostShare = 0.25, 0.1
+)

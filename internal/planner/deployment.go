@@ -1,0 +1,138 @@
+package planner
+
+import (
+	"math"
+	"sync"
+
+	"github.com/vuhara/swarmnet/internal/base/geo"
+	"github.com/vuhara/swarmnet/internal/planner/capacity"
+)
+
+const (
+	// tolerance is the error that the estimate of the capacity may have, and maxHoleShare the part of the area that may lack coverage.
+	tolerance, maxHoleShare = 0.2, 0.01
+	// A later choice of channels or stations must carry minGain times the load of an earlier, more ordinary one.
+	minGain = 1.05
+	// The model lets no two radios of a drone disturb each other, so a choice that has two in one band counts with sharedBandFactor.
+	sharedBandFactor = 0.5
+	// fleetGrowth is the ratio of two successive fleets in the search for the smallest.
+	fleetGrowth = 1.2
+	// With minProposedCount drones, two are left to store each job when one fails.
+	minProposedCount = 3
+	// The search for the smallest fleet ends once doubling it and adding minFutileCount drones has gained nothing.
+	minFutileCount = 10
+)
+
+// crowdShares holds the parts of the fleet that the planner tries to station at the crowds.
+var crowdShares = []float64{0.1, 0.2, 0.35, 0.5, 0.7}
+
+// deployment is a mission with its stations and channels.
+type deployment struct {
+	*mission
+	channels channelSet
+	network  *capacity.Network
+	estimate capacity.Estimate
+	// areaHoleShare is the part of the area that no drone covers, and holeShare that or the part of the rescuers, whichever is more.
+	areaHoleShare, holeShare float64
+	cutOffCount              int
+}
+
+func (m *mission) evaluateStations(stations []geo.Point, channels channelSet) *deployment {
+	layout := capacity.Layout{Stations: stations, Users: m.users, CommandPost: m.commandPost, Profile: channels.model.GetProfile(), GroundLossDB: m.request.GroundLossDB}
+	d := &deployment{mission: m, channels: channels, network: capacity.NewNetwork(layout)}
+	d.estimate, d.cutOffCount = d.network.EstimateLoad(m.load), d.network.CountCutOffDrones()
+	var holeCount, uncoveredCount float64
+	for _, sample := range m.area.Samples {
+		if d.network.CountDronesInReach(sample) == 0 {
+			holeCount++
+		}
+	}
+	for index, server := range d.estimate.Servers {
+		if server < 0 {
+			uncoveredCount += m.users[index].Count
+		}
+	}
+	d.areaHoleShare = holeCount / float64(len(m.area.Samples))
+	d.holeShare = max(d.areaHoleShare, uncoveredCount/float64(m.request.Load.Rescuers))
+	return d
+}
+
+func (d *deployment) hasCoverage() bool { return d.cutOffCount == 0 && d.holeShare <= maxHoleShare }
+
+// isSufficient reports whether the load fits even if the estimate is too high by the tolerance.
+func (d *deployment) isSufficient() bool {
+	return d.hasCoverage() && d.estimate.Headroom >= 1+tolerance
+}
+
+// isBetter prefers a connected mesh, then coverage, and then capacity.
+func (d *deployment) isBetter(earlier *deployment) bool {
+	getScore := func(d *deployment) float64 {
+		if d.channels.hasSharedBand() {
+			return d.estimate.Headroom * sharedBandFactor
+		}
+		return d.estimate.Headroom
+	}
+	switch {
+	case d.cutOffCount != earlier.cutOffCount:
+		return d.cutOffCount < earlier.cutOffCount
+	case max(d.holeShare, earlier.holeShare) > maxHoleShare && (d.hasCoverage() != earlier.hasCoverage() || math.Abs(d.holeShare-earlier.holeShare) > maxHoleShare):
+		return d.holeShare < earlier.holeShare
+	}
+	return getScore(d) > minGain*getScore(earlier)
+}
+
+// selectBest creates a deployment for each of options in parallel, and returns the best of those and best. Each may be nil.
+func selectBest[T any](best *deployment, options []T, create func(T) *deployment) *deployment {
+	candidates := make([]*deployment, len(options))
+	var group sync.WaitGroup
+	for index, option := range options {
+		group.Go(func() { candidates[index] = create(option) })
+	}
+	group.Wait()
+	for _, candidate := range candidates {
+		if best == nil || candidate != nil && candidate.isBetter(best) {
+			best = candidate
+		}
+	}
+	return best
+}
+
+// deployDrones chooses the channels for count evenly spread stations, and then how many of those move to the crowds.
+func (m *mission) deployDrones(count int) *deployment {
+	stations := placeStations(m.area, listGroundSamples(m.area, nil, 0), count)
+	even := selectBest(nil, m.channelSets, func(channels channelSet) *deployment { return m.evaluateStations(stations, channels) })
+	if len(m.crowds) == 0 {
+		return even
+	}
+	return selectBest(even, crowdShares, func(share float64) *deployment {
+		if stations := placeStations(m.area, listGroundSamples(m.area, m.crowds, share), count); findClosestPair(stations) >= minSeparationM {
+			return m.evaluateStations(stations, even.channels)
+		}
+		return nil
+	})
+}
+
+// findSmallestFleet returns a sufficient deployment with one drone more than an insufficient one, or else the best that it has tried.
+func (m *mission) findSmallestFleet() (best *deployment) {
+	best = m.deployDrones(minProposedCount)
+	low := minProposedCount
+	for count := low; !best.isSufficient() && count < maxDroneCount && (!best.hasCoverage() || count <= 2*len(best.network.Stations)+minFutileCount); {
+		low, count = count, min(int(math.Ceil(fleetGrowth*float64(count))), maxDroneCount)
+		d := m.deployDrones(count)
+		if findClosestPair(d.network.Stations) < minSeparationM {
+			break
+		}
+		if d.isSufficient() || d.isBetter(best) || !best.hasCoverage() && d.holeShare <= best.holeShare {
+			best = d
+		}
+	}
+	for best.isSufficient() && len(best.network.Stations) > low+1 {
+		count := (low + len(best.network.Stations)) / 2
+		if d := m.deployDrones(count); d.isSufficient() {
+			best = d
+		} else {
+			low = count
+		}
+	}
+	return best
+}
