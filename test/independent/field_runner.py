@@ -17,6 +17,7 @@ import field_backup_trials
 import field_direct_trials
 import field_finding_trials
 import field_handheld_trials
+import field_incident_trials
 import field_load_trials
 import field_loss_trials
 import field_random_trials
@@ -28,7 +29,10 @@ from field_trial import Trial
 TRIAL_VARIABLE = "SWARMNET_ISOLATED_TRIAL"
 TRIALS = {
     name.removeprefix("run_"): function
-    for module in (field_trials, field_load_trials, field_handheld_trials, field_finding_trials, field_loss_trials, field_backup_trials, field_random_trials, field_direct_trials)
+    for module in (
+        field_trials, field_load_trials, field_handheld_trials, field_finding_trials, field_loss_trials, field_backup_trials, field_random_trials, field_direct_trials,
+        field_incident_trials,
+    )
     for name, function in vars(module).items() if name.startswith("run_") and function.__module__ == module.__name__
 }
 
