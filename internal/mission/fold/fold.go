@@ -191,7 +191,7 @@ func ListTeamDependents(view Viewpoint, records []*event.Record) (ids []message.
 	f, isTeam := newFolder(view, records), func(scope event.Scope) bool { return scope.Kind == event.ScopeTeam }
 	unassigned := folder{Viewpoint: view} // the readers without the assignees decide which sightings may merge
 	for _, root := range records {
-		if !root.Has(event.Status) && root.Kind != event.KindPosition && slices.ContainsFunc(f.listReaderScopes(root), isTeam) && unassigned.listReaders(root) != nil {
+		if !root.Has(event.Status) && root.Kind != event.KindPosition && slices.ContainsFunc(f.listReaderScopes(root), isTeam) && (unassigned.listReaders(root) != nil || f.listReaders(root) != nil) {
 			ids = append(ids, root.ID)
 		}
 	}

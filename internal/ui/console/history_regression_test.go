@@ -163,3 +163,20 @@ func TestSecondCancellationEndsAMaydayWhoseFirstIsLost(t *testing.T) {
 		}
 	})
 }
+
+// The mayday reaches the new member before its roster does, and its assignment to a phone then restricts its readers.
+func TestNewTeamMemberReadsAMaydayThatItsPhoneWasAssignedBeforeItHeardOfTheMove(t *testing.T) {
+	runMission(t, func(m *mission) {
+		member := m.nodes[2]
+		outdatedRoster := member.GetRoster()
+		m.moveRescuer(2, "south")
+		member.laterRoster.Store(outdatedRoster)
+		id := m.send(m.nodes[1], "", client.Mayday{Text: "trapped"}, client.AddressCommandPost, "team:south")
+		m.deliverAll()
+		m.respond(m.nodes[0], id, client.ResponseAssigned, "Ana@h2")
+		m.deliverAll()
+		m.publishRoster()
+		m.deliverAll()
+		require.True(m.t, listOpenMessages(member)[id])
+	})
+}
