@@ -22,6 +22,7 @@ import field_load_trials
 import field_loss_trials
 import field_random_trials
 import field_trials
+import field_upgrade_trials
 from checker import print_rules
 from field_client import run_concurrently
 from field_trial import Trial
@@ -31,7 +32,7 @@ TRIALS = {
     name.removeprefix("run_"): function
     for module in (
         field_trials, field_load_trials, field_handheld_trials, field_finding_trials, field_loss_trials, field_backup_trials, field_random_trials, field_direct_trials,
-        field_incident_trials,
+        field_incident_trials, field_upgrade_trials,
     )
     for name, function in vars(module).items() if name.startswith("run_") and function.__module__ == module.__name__
 }
@@ -50,6 +51,7 @@ def run_trial(name: str, options: argparse.Namespace) -> bool:
     cores = sorted(os.sched_getaffinity(0))
     core = cores[options.trials.index(name) % len(cores)]  # trials that run at once must not pin their nodes to the same core
     trial = Trial(options.executable, directory, random.Random(f"{options.seed}/{name}"), options.images, core)
+    trial.other_executables = {"earlier": options.earlier_executable, "later": options.later_executable}
     if options.replay_core_count:
         trial.generator.randrange(options.replay_core_count)
     threading.excepthook = lambda failure: trial.require("evidence", False, "a client thread raised %r", failure.exc_value)
@@ -86,12 +88,18 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, epilog="Exit status: 0 if all rules hold, 1 after a violation.")
     parser.add_argument("executable", type=resolve_path, help="the swarmnet binary")
     parser.add_argument("output_directory", type=resolve_path, help="gets one subdirectory per trial, which must not exist")
-    parser.add_argument("--trials", nargs="+", choices=TRIALS, default=list(TRIALS), metavar="TRIAL", help="default: " + " ".join(TRIALS))
+    parser.add_argument("--trials", nargs="+", choices=TRIALS, metavar="TRIAL", help="default: " + " ".join(TRIALS))
+    parser.add_argument("--earlier-executable", type=resolve_path, help="a binary of commit 59d20f02 or later; without it, `earlier_release` is left out")
+    parser.add_argument("--later-executable", type=resolve_path, help="a binary built with -tags laterformats; without it, `later_release` is left out")
     parser.add_argument("--images", nargs="+", type=resolve_path, default=[], help="further inputs of the trials `crashes` and `bad_images`")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--replay-core-count", type=int, metavar="COUNT", help="gives pinned trials the jobs and stalls that --seed had before 23e3d6b, when each first drew one of COUNT cores")
     parser.add_argument("--parallel", type=int, default=1, metavar="COUNT", help="the number of trials that run at once")
     options = parser.parse_args()
+    unavailable = [f"{age}_release" for age in ("earlier", "later") if not getattr(options, f"{age}_executable")]
+    if set(unavailable) & set(options.trials or ()):
+        parser.error("the trials earlier_release and later_release need --earlier-executable and --later-executable")
+    options.trials = options.trials or [name for name in TRIALS if name not in unavailable]
     if TRIAL_VARIABLE in os.environ:
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
         sys.exit(not run_trial(os.environ[TRIAL_VARIABLE], options))

@@ -57,6 +57,7 @@ class FieldSwarm:
         self.executable, self.directory = executable, directory
         self.drones, self.handhelds = [f"d{index}" for index in range(drone_count)], [f"h{index}" for index in range(handheld_count)]
         self.has_direct_links = False  # handhelds that start from now on are in range of each other too
+        self.executables: dict[str, pathlib.Path] = {}  # of the nodes that do not start with executable
         self.processes: dict[str, subprocess.Popen] = {}
         self.starts_s: dict[str, list[float]] = collections.defaultdict(list)
         rows = [f"rescuer{index},team{index // TEAM_SIZE},handheld\n" for index in range(handheld_count)]
@@ -98,7 +99,7 @@ class FieldSwarm:
         (self.directory / f"{node}.yaml").write_text(json.dumps(configuration))
         self.starts_s[node].append(time.monotonic())
         with open(self.directory / f"{node}.log", "a", encoding="utf-8") as log:
-            command = [self.executable, "drone" if is_drone else "handhelds", "--config", f"{node}.yaml"]
+            command = [self.executables.get(node, self.executable), "drone" if is_drone else "handhelds", "--config", f"{node}.yaml"]
             self.processes[node] = subprocess.Popen(command, cwd=self.directory, env=self.get_environment(node), stdout=log, stderr=log)
         if not is_drone and not wait_until((self.directory / f"{node}.profile").exists, START_TIMEOUT_S):
             raise TimeoutError(f"{node} did not start within {START_TIMEOUT_S} s; see {node}.log")

@@ -21,13 +21,15 @@ class Trial:
     def __init__(self, executable: pathlib.Path, directory: pathlib.Path, generator: random.Random, further_images: list[pathlib.Path], core: int) -> None:
         self.executable, self.directory, self.generator, self.further_images = executable, directory, generator, further_images
         self.core = core  # for a trial that pins its nodes
+        self.other_executables: dict[str, pathlib.Path] = {}  # "earlier" and "later"
         self.evidence, self.faults = Evidence(), Faults()
         self.require = self.evidence.require
 
     def start_swarm(
         self, drone_count: int, handheld_count: int, absent: tuple[str, ...] = (), links: str | None = None, has_command_post: bool = False, has_direct_links: bool = False,
+        executable: pathlib.Path | None = None,
     ) -> tuple[FieldSwarm, FieldClient]:
-        self.swarm = FieldSwarm(self.executable, self.directory, drone_count, handheld_count, has_command_post)
+        self.swarm = FieldSwarm(executable or self.executable, self.directory, drone_count, handheld_count, has_command_post)
         self.swarm.has_direct_links = has_direct_links
         self.client = FieldClient(self.swarm)
         self.swarm.set_links(links)
