@@ -26,3 +26,8 @@ The second runs used 27 machines with 164 cores: four for each channel, and 14 m
 
 Neither lost a message or gave a wrong result, and both runs of the whole load broke P5. **Near the capacity, real processes are worse than the simulator**: the messages' p99 is twice its limit. The lag is above the testbed's limit in both runs,
 and a fourth core for each channel did not lower it. Whether the lag or the processes cause that gap is not known.
+
+## Where the lag arises
+
+**Question.** Which processes lag? A profile of the simulator rules out the air's processor time: all 13 channels together take about one core at two thirds of the load. 25 drones at the same density lag by only 4.5 ms on one host,
+so only a full-size run can tell a slow process from the tunnels between the machines. The report now lists each process's lag.

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -35,6 +36,15 @@ type Host struct {
 	// the error of any host's times after the correction of its offset.
 	MaxClockOffsetMS Figure `json:"max_clock_offset_ms"`
 	MaxClockErrorMS  Figure `json:"max_clock_error_ms"`
+	// ProcessLags holds the processes with the most lag first. One slow process shows at its head, and a slow
+	// host or air process throughout.
+	ProcessLags []ProcessLag `json:"process_lags,omitempty"`
+}
+
+// ProcessLag is the emulator's lag during the load in one process, which is named by its first node.
+type ProcessLag struct {
+	Node  mesh.NodeID `json:"node"`
+	P99MS Figure      `json:"p99_ms"`
 }
 
 func (b *builder) summarizeHosts(report *Report) {
@@ -55,7 +65,8 @@ func (b *builder) summarizeHosts(report *Report) {
 	b.summarizeUsage(host)
 	b.summarizeTotals(report)
 	if host.EmulatorLagP99MS > maxEmulatorLagMS {
-		report.Warnings = slices.Insert(report.Warnings, 0, fmt.Sprintf("the host was too slow: emulator_lag_p99_ms is %.1f, above the limit of %d", host.EmulatorLagP99MS, maxEmulatorLagMS))
+		report.Warnings = slices.Insert(report.Warnings, 0, fmt.Sprintf("the host was too slow: emulator_lag_p99_ms is %.1f, above the limit of %d; it is %v in the median process and %v in that of %v",
+			host.EmulatorLagP99MS, maxEmulatorLagMS, host.ProcessLags[len(host.ProcessLags)/2].P99MS, host.ProcessLags[0].P99MS, host.ProcessLags[0].Node))
 	}
 }
 
@@ -113,11 +124,12 @@ func (b *builder) summarizeTotals(report *Report) {
 	report.Links.Traffic, report.Links.MaxControlFraction = total.Statistics, Figure(total.MaxControlFraction)
 	report.Links.ControlBytesPerDroneS = Figure(droneControlBytes / droneSeconds)
 	report.Host.SocketDrops = total.SocketDrops
-	report.Host.EmulatorLagP99MS = toMS(history.ToMicros(max(total.Lag.GetPercentile(0.99), b.mergeLoadLag().GetPercentile(0.99))))
+	report.Host.EmulatorLagP99MS = toMS(history.ToMicros(max(total.Lag.GetPercentile(0.99), b.summarizeLoadLag(&report.Host).GetPercentile(0.99))))
 }
 
-// mergeLoadLag returns the lag up to each process's first totals after the load, without the packets of an idle drain.
-func (b *builder) mergeLoadLag() *emulator.LagHistogram {
+// summarizeLoadLag returns the lag up to each process's first totals after the load, without the packets of an idle drain.
+// It also sets host.ProcessLags.
+func (b *builder) summarizeLoadLag(host *Host) *emulator.LagHistogram {
 	atLoadEnd := map[incarnation]Sample{}
 	for _, sample := range b.Samples {
 		if key := (incarnation{sample.Node, sample.StartedAt}); sample.Emulator != nil && atLoadEnd[key].Time.Duration() < b.scenario.DurationS.Duration() {
@@ -127,6 +139,8 @@ func (b *builder) mergeLoadLag() *emulator.LagHistogram {
 	var lag emulator.LagHistogram
 	for _, sample := range atLoadEnd {
 		lag.Merge(sample.Emulator.Lag)
+		host.ProcessLags = append(host.ProcessLags, ProcessLag{sample.Node, toMS(history.ToMicros(sample.Emulator.Lag.GetPercentile(0.99)))})
 	}
+	slices.SortFunc(host.ProcessLags, func(a, b ProcessLag) int { return cmp.Or(cmp.Compare(b.P99MS, a.P99MS), cmp.Compare(a.Node, b.Node)) })
 	return &lag
 }
