@@ -31,3 +31,9 @@ and a fourth core for each channel did not lower it. Whether the lag or the proc
 
 **Question.** Which processes lag? A profile of the simulator rules out the air's processor time: all 13 channels together take about one core at two thirds of the load. 25 drones at the same density lag by only 4.5 ms on one host,
 so only a full-size run can tell a slow process from the tunnels between the machines. The report now lists each process's lag.
+
+**Answer: the machines, not the code.** 17 machines with 108 cores ran seed 9601 at two thirds of the load for 30 s, with the protocol of 58aab6d0. The lag's p99 was 33 ms, and 26 ms in the median process, so no single process is slow.
+No air process used more than half of a core. But the hypervisor withheld 1 to 41% of the time of the machines that ran the air, and up to 21% of the others'. The least lag, 5 to 10 ms, was in the processes on the one machine of handhelds that lost under 1%.
+My guess, the process of the 50 busy handhelds at the command post, was among those.
+
+That run broke no promise: 99.97% of the jobs were on time with a p99 of 1.04 s, and the messages' p99 was 2.7 s, as in the simulator. The earlier 6.0 s came from a run of 60 s, so the two do not settle whether the lag caused it.
