@@ -258,6 +258,7 @@ func (b *burstTransport) sendBatch() time.Duration {
 	if dueTime := b.getBatchTime(); b.local.now < dueTime {
 		return dueTime
 	}
+	b.radio.advanceUnicastBeacon()
 	if b.third.marginDB > 0 {
 		b.discoverThird()
 	}

@@ -94,6 +94,14 @@ func (r *radioInterface) sendUnicastBeacon(intervalIndex int) {
 	}
 }
 
+// advanceUnicastBeacon queues a handheld's beacon if half of its interval has passed. The caller is about to send a batch, so the
+// beacon and its acknowledgement need no frames of their own.
+func (r *radioInterface) advanceUnicastBeacon() {
+	if r.local.selector != nil && r.beacon.dueTime-r.local.now < maxBeaconInterval/2 {
+		r.sendBeacon()
+	}
+}
+
 // getDiscoveryCategory returns the category of beacons and handshakes. Where handhelds leave a drone whose beacons
 // stop, those must not wait behind the retries of batches.
 func (l *localNode) getDiscoveryCategory(kind Interface) radio.Category {
