@@ -178,6 +178,8 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [A second transport for shared channels](burst-transport.md)
 - [Maydays, urgent retries and pictures on a shared channel](maydays-on-a-shared-channel.md)
 - [Maydays by broadcast](mayday-broadcast.md)
+- [500 maydays in 10 s on Wi-Fi](mayday-burst.md)
+- [The slowest urgent messages](urgent-tail.md)
 - [Detours around a blocked link](detours.md)
 - [Which drones become neighbors on a shared channel](mesh-topology.md)
 - [Link state on a shared channel](mesh-link-state.md)

@@ -176,6 +176,8 @@ type Network interface {
 	PostponeHandover(duration time.Duration)
 	// IsHandingOver reports whether a handheld is between two drones, so that a missing link is no lack of coverage.
 	IsHandingOver() bool
+	// IsInBroadcastBurst reports that datagrams to all nodes, as in a mass mayday, are filling a shared channel.
+	IsInBroadcastBurst() bool
 	// SetStatus replaces the value that this drone's beacons carry to its neighbors.
 	SetStatus(status []byte)
 }

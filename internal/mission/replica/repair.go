@@ -231,8 +231,11 @@ func (r *Replica) advanceSessions() {
 			continue
 		}
 		if now >= dueAt && !p.sessions.Has(peer) {
-			p.dueAt.Delete(peer)
-			r.startSession(peer)
+			if p.dueAt.Delete(peer); r.shouldPostpone() {
+				r.schedule(peer, time.Duration(r.config.Environment.Random.Int64N(int64(r.getRoundInterval()))))
+			} else {
+				r.startSession(peer)
+			}
 		}
 	}
 	for _, current := range p.sessions.All() {
@@ -246,6 +249,13 @@ func (r *Replica) advanceSessions() {
 			r.advanceSessions()
 		})
 	}
+}
+
+// shouldPostpone holds for nearly all comparisons of a rescuer during a mass mayday on a shared channel. The posts then have hundreds of
+// maydays that are still on their way to all hands, and would send them to each handheld that asks.
+func (r *Replica) shouldPostpone() bool {
+	const comparisonsPerStart = 256 // so that an endless burst stops no repair
+	return r.config.Network.IsInBroadcastBurst() && !r.isPost(r.self) && r.config.Environment.Random.IntN(comparisonsPerStart) > 0
 }
 
 // endSession lets the next command post stand in for one that did not answer.

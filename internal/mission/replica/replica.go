@@ -35,6 +35,7 @@ type Network interface {
 	Send(destination mesh.NodeID, protocol mesh.Protocol, class mesh.Class, payload []byte) bool
 	GetDroneLinks() []mesh.Link
 	IsHandingOver() bool
+	IsInBroadcastBurst() bool
 	GetChannel(neighbor mesh.NodeID) mesh.Channel
 	// ListDirectPeers returns the handhelds that are reached without a drone, in ascending order.
 	ListDirectPeers() []mesh.NodeID

@@ -227,6 +227,10 @@ func (r *Replica) getAllowedBytes(peer mesh.NodeID, isBulk bool) float64 {
 	for _, link := range r.config.Network.GetDroneLinks() {
 		bytesPerSecond = max(bytesPerSecond, link.RadioBytesPerSecond, link.BytesPerSecond)
 	}
+	if r.config.Network.IsInBroadcastBurst() { // see shouldPostpone, which does not end the sessions that run
+		const slowdownFactor = 16
+		bytesPerSecond, budget.spentBytes = bytesPerSecond/slowdownFactor, max(budget.spentBytes, maxBurstBytes-maxExchangeBytes)
+	}
 	budget.spentBytes, budget.updatedAt = max(0, budget.spentBytes-repairShare*bytesPerSecond*(now-budget.updatedAt).Seconds()), now
 	if isBulk {
 		return min(maxExchangeBytes, maxBurstBytes/2-budget.spentBytes)

@@ -23,6 +23,11 @@ func (l *Layer) Broadcast(kind Interface, data []byte) {
 	l.radio.Send(broadcastAddresses[kind], l.packet, radio.Marking{Category: radio.CategoryVoice, Kind: radio.KindUrgent})
 }
 
+// GetBroadcastBusyShare returns the busy share of the channel that carries a drone's broadcasts on InterfaceMesh.
+func (l *Layer) GetBroadcastBusyShare() float64 {
+	return l.interfaces[InterfaceMesh].contention.busyShare
+}
+
 func (l *localNode) receiveBroadcast(packet *radio.Packet) bool {
 	return l.broadcastHandler != nil && l.broadcastHandler(Interface(packet.Data[0]-packetMeshBroadcast), packet.Data[1:], packet.SignalDBm)
 }

@@ -186,6 +186,11 @@ func (b *burstTransport) sendUrgent() {
 	if b.promptCount == 0 {
 		ackDelay += b.getContention(selected).getWait(b.policy.signalAckDelay)
 	}
+	for d := q.head; d != nil && ackDelay > 0; d = d.next {
+		if d.isRedundant { // the radio repeats it instead
+			ackDelay = 0
+		}
+	}
 	for q.head != nil && s.canAddSegment(mesh.ClassUrgent) && b.getBytesInFlight(laneFast) < urgentWindowBytes {
 		content := s.addSegment(mesh.ClassUrgent, b.local.now)
 		s.fillSegment(content, q)

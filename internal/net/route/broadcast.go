@@ -29,7 +29,16 @@ const (
 	// maxSeenWaves outlasts that, so only a node that has just restarted accepts a replay.
 	maxWaveClockError, maxSeenWaves = 30 * time.Second, 4096
 	// The waves of all origins together may have the rate at which a flood of waveCostBytes could, after a burst of maxWaveBurst.
-	waveCostBytes, maxWaveBurst = 800, 12
+	waveCostBytes, maxWaveBurst = 1400, 12
+	// From a busy share of slowWaveShare the rate falls, by maxWaveSlowdown at slowestWaveShare. Waves that collide take twice the frames.
+	slowWaveShare, slowestWaveShare, maxWaveSlowdown = 0.5, 0.7, 4
+	// maxWaveDebt bounds how long a drone on a busy channel stays silent after the waves of those on a quiet one.
+	maxWaveDebt = 3 * maxWaveBurst
+	// In a burst, the ordinary messages leave burstReserveShare more of the mesh channel idle, for the urgent ones to the command posts.
+	burstReserveShare = 0.1
+	// A wave adds up to waveHeaderBytes, a signature and a tag to its payload.
+	waveHeaderBytes, waveTagBytes = waveNonceBytes + 32, 16
+	maxWavePayloadBytes           = link.MaxBroadcastBytes - waveHeaderBytes - ed25519.SignatureSize - waveTagBytes
 	// After frugalWaveCount waves that come faster than one a second, a drone repeats a wave only below frugalCoverage, and twice to its cell.
 	// It also waits frugalWindowFactor times as long, because its radio is then slow to transmit.
 	frugalWaveCount, frugalCoverage, frugalWindowFactor = 4, 0.5, 4
@@ -66,12 +75,14 @@ type broadcaster struct {
 	sequence  uint64
 	seen      ordered.Map[waveNonce, struct{}]
 	waiting   []*wave
-	// The waves that this drone has seen are paid for until these times, at the highest rate and at one a second.
-	paidTime, frugalTime time.Duration
+	// waveDebt counts the waves that this drone has seen beyond their rate, as of debtTime.
+	waveDebt float64
+	debtTime time.Duration
 }
 
 func newBroadcaster(forwarder *forwarder, drone *droneRole, server *access.Server) *broadcaster {
 	b := &broadcaster{forwarder: forwarder, drone: drone, server: server}
+	forwarder.frugalTime = forwarder.environment.Clock.Now()
 	forwarder.neighbors.layer.SetBroadcastHandler(b.handleBroadcast)
 	return b
 }
@@ -85,27 +96,37 @@ func (b *broadcaster) getCipher() cipher.AEAD {
 }
 
 // Broadcast sends payload to nearly every other drone within about 100 ms, and to most handhelds, with or without a link. It returns
-// false unless this is a drone on a shared channel, payload fits into one packet, and the swarm's waves are within their rate.
-// The caller must repair losses.
+// false unless GetWaveDelay is 0. The caller must repair losses.
 func (b *broadcaster) Broadcast(protocol mesh.Protocol, payload []byte) bool {
-	if b.drone == nil || b.paidTime-b.forwarder.environment.Clock.Now() > maxWaveBurst*b.getWaveInterval() {
+	if b.GetWaveDelay(len(payload)) > 0 {
 		return false
 	}
 	packet := b.sealPacket(protocol, payload, false)
-	if packet != nil {
-		b.addWave(packet, 0) // it is repeated if too few others relay it
-		b.transmitPacket(link.InterfaceMesh, packet)
+	b.addWave(packet, 0) // it is repeated if too few others relay it
+	b.transmitPacket(link.InterfaceMesh, packet)
+	return true
+}
+
+// GetWaveDelay returns the time until the swarm's waves are within their rate, if no other one starts meanwhile. It returns
+// mesh.Never unless this is a drone on a shared channel, and payloadBytes fit into one packet.
+func (b *broadcaster) GetWaveDelay(payloadBytes int) time.Duration {
+	if !b.canBroadcast(payloadBytes) {
+		return mesh.Never
 	}
-	return packet != nil
+	return time.Duration(max(0, b.updateWaveDebt()-maxWaveBurst) * float64(b.getWaveInterval()))
+}
+
+func (b *broadcaster) canBroadcast(payloadBytes int) bool {
+	return b.drone != nil && b.forwarder.neighbors.isShared && payloadBytes <= maxWavePayloadBytes
 }
 
 // BroadcastToCell is Broadcast for only the handhelds that have a link to this drone, most of which receive one of two transmissions.
 func (b *broadcaster) BroadcastToCell(protocol mesh.Protocol, payload []byte) bool {
-	packet := b.sealPacket(protocol, payload, true)
-	if packet != nil {
-		b.scheduleWave(&wave{packet: packet, isFrugal: true, relayTime: mesh.Never})
+	if !b.canBroadcast(len(payload)) {
+		return false
 	}
-	return packet != nil
+	b.scheduleWave(&wave{packet: b.sealPacket(protocol, payload, true), isFrugal: true, relayTime: mesh.Never})
+	return true
 }
 
 // IsInCell reports whether the handheld id has a link of its own to this drone. A relayed one hears none of its broadcasts.
@@ -113,22 +134,15 @@ func (b *broadcaster) IsInCell(id mesh.NodeID) bool {
 	return b.forwarder.neighbors.layer.GetNeighbor(id) != nil
 }
 
-// sealPacket returns nil unless this is a drone on a shared channel and payload fits into one packet.
 func (b *broadcaster) sealPacket(protocol mesh.Protocol, payload []byte, isLocal bool) []byte {
-	if b.drone == nil || !b.forwarder.neighbors.isShared {
-		return nil
-	}
 	b.sequence++
 	environment := b.forwarder.environment
 	header := wire.Buffer(waveDomain).Peer(environment.Self).Uint(b.sequence).Int(environment.Clock.WallTime().Unix()).Bool(isLocal).Byte(byte(protocol))
 	signed := append(header, payload...)
 	content := signed[len(waveDomain):]
-	if waveNonceBytes+len(content)+ed25519.SignatureSize+b.getCipher().Overhead() > link.MaxBroadcastBytes {
-		return nil
-	}
 	signature := b.forwarder.sealer.keyring.Sign(signed)
 	nonce := signature[:waveNonceBytes]
-	return b.cipher.Seal(slices.Clone(nonce), nonce, append(content, signature...), nil)
+	return b.getCipher().Seal(slices.Clone(nonce), nonce, append(content, signature...), nil)
 }
 
 // drawTime returns a random time between start and end from now.
@@ -140,21 +154,36 @@ func (b *broadcaster) drawTime(start, end time.Duration) time.Duration {
 func (b *broadcaster) addWave(packet []byte, coverage float64) {
 	b.seen.Set(waveNonce(packet), struct{}{})
 	b.seen.Trim(maxSeenWaves, nil)
+	now, isFrugal := b.forwarder.environment.Clock.Now(), b.forwarder.IsInBroadcastBurst()
+	b.forwarder.frugalTime = min(max(b.forwarder.frugalTime, now)+time.Second, now+2*frugalWaveCount*time.Second)
 	if b.drone == nil {
 		return
 	}
-	now, window := b.forwarder.environment.Clock.Now(), max(minRelayWindow, relayDelayPerDrone*time.Duration(b.drone.topology.heardCount))
-	isFrugal := b.frugalTime-now >= frugalWaveCount*time.Second-time.Second/2
+	window := max(minRelayWindow, relayDelayPerDrone*time.Duration(b.drone.topology.heardCount))
 	if isFrugal {
 		window *= frugalWindowFactor
 	}
-	b.paidTime = max(b.paidTime, now) + b.getWaveInterval()
-	b.frugalTime = min(max(b.frugalTime, now)+time.Second, now+(frugalWaveCount+1)*time.Second)
+	b.waveDebt = min(b.updateWaveDebt()+1, maxWaveDebt)
 	b.scheduleWave(&wave{packet: slices.Clone(packet), coverage: coverage, isFrugal: isFrugal, relayTime: b.drawTime(0, window)})
 }
 
+// IsInBroadcastBurst implements mesh.Network.
+func (f *forwarder) IsInBroadcastBurst() bool {
+	return f.frugalTime-f.environment.Clock.Now() >= frugalWaveCount*time.Second-time.Second/2
+}
+
 func (b *broadcaster) getWaveInterval() time.Duration {
-	return time.Duration(waveCostBytes / max(b.forwarder.neighbors.getFloodBytesPerSecond(), waveCostBytes) * float64(time.Second))
+	fullness := min(max((b.forwarder.neighbors.layer.GetBroadcastBusyShare()-slowWaveShare)/(slowestWaveShare-slowWaveShare), 0), 1)
+	return time.Duration((1 + fullness*(maxWaveSlowdown-1)) * waveCostBytes / max(b.forwarder.getFloodBytesPerSecond(), waveCostBytes) * float64(time.Second))
+}
+
+func (b *broadcaster) updateWaveDebt() float64 {
+	now := b.forwarder.environment.Clock.Now()
+	if b.waveDebt > 0 {
+		b.waveDebt = max(0, b.waveDebt-float64(now-b.debtTime)/float64(b.getWaveInterval()))
+	}
+	b.debtTime = now
+	return b.waveDebt
 }
 
 // scheduleWave draws the times of w's broadcasts to the cell.

@@ -48,12 +48,14 @@ type forwarder struct {
 	directory   *directory // nil on a handheld
 	sealer      sealer
 	parking     parkingQueue
+	hedger      hedger
 	relayClient *relayClient // nil on a drone
 	relayServer *relayServer // nil on a handheld
 
 	handlers      [mesh.ProtocolCount]mesh.Handler
 	loopback      []loopbackDatagram
 	rerouteCredit [mesh.ClassCount]int
+	frugalTime    time.Duration // until which the waves that this node has seen are paid for, at one a second
 
 	// Scratch space, which spares each datagram an allocation.
 	header wire.Buffer
@@ -191,7 +193,7 @@ func (f *forwarder) originateDatagram(destination mesh.NodeID, protocol mesh.Pro
 		if protocol == mesh.ProtocolDelivery {
 			f.sealer.body = append(f.sealer.body[:0], payload...)
 			payload = f.sealer.body
-			raisePathLoad(payload, selected.next, now)
+			f.raisePathLoad(payload, selected.next, now)
 		}
 		isQueued := f.enqueueDatagram(selected.next, class, f.header, payload, isRedundant(selected.next, protocol, class, payload, 0, now))
 		if isQueued && class == mesh.ClassUrgent && (protocol == mesh.ProtocolJob || protocol == mesh.ProtocolCustody || protocol == mesh.ProtocolTransfer) {
@@ -221,9 +223,14 @@ func (f *forwarder) sendEnvelope(next *neighbor, e *envelope, class mesh.Class, 
 	if !e.isSealed() && next.id.IsHandheld() && next.id != e.destination && f.wrapEnvelope(e) != nil {
 		return false
 	}
+	isHedgeable := f.neighbors.isShared && isUrgentMessage(e.protocol, class)
+	if isHedgeable && f.isOnLink(next, e) {
+		f.countEvent("route_copies_merged")
+		return true
+	}
 	f.header = e.appendHeader(f.header[:0], now)
 	if !e.isSealed() {
-		raisePathLoad(e.getPayload(), next, now)
+		f.raisePathLoad(e.getPayload(), next, now)
 	}
 	pathDistance := 0
 	if len(e.trace) > 0 { // a handheld does not know it
@@ -233,6 +240,9 @@ func (f *forwarder) sendEnvelope(next *neighbor, e *envelope, class mesh.Class, 
 	if f.neighbors.isShared && next.id.IsDrone() && class == mesh.ClassMessage {
 		pathLength := f.directory.routes.getDistance(e.getFirstDrone()) + next.linkDistance + e.remaining
 		next.link.ShortenHold(getHoldShare(pathLength, e.detourCount))
+	}
+	if isHedgeable && isQueued {
+		f.watchEnvelope(next, e, now)
 	}
 	return isQueued
 }
@@ -247,9 +257,12 @@ func getHoldShare(pathDistance, detourCount int) float64 {
 }
 
 // raisePathLoad enters the load of the link to next into a payload of mesh.ProtocolDelivery.
-func raisePathLoad(payload []byte, next *neighbor, now time.Duration) {
+func (f *forwarder) raisePathLoad(payload []byte, next *neighbor, now time.Duration) {
 	if last := len(payload) - 1; last >= 0 {
 		described := next.link.Describe(now)
+		if f.directory != nil && next.id.IsDrone() && f.IsInBroadcastBurst() {
+			described.BusyShare += burstReserveShare
+		}
 		payload[last] = max(payload[last], mesh.EncodePathLoad(described.GetLoad()))
 	}
 }
@@ -259,7 +272,7 @@ func raisePathLoad(payload []byte, next *neighbor, now time.Duration) {
 // on a weak link of a long path, which make up the slowest percent. See journal/job-tail.md and distance-vector.md.
 func isRedundant(next *neighbor, protocol mesh.Protocol, class mesh.Class, payload []byte, pathDistance int, now time.Duration) bool {
 	const maxBytes, minBytesPerSecond, maxStrongCost = 4 * mesh.PacketPayloadBytes, 1e6, 1.35
-	if class == mesh.ClassUrgent && (protocol == mesh.ProtocolMessage || protocol == mesh.ProtocolDelivery) {
+	if isUrgentMessage(protocol, class) {
 		return true
 	}
 	isJobSignal := class == mesh.ClassUrgent && (protocol == mesh.ProtocolJob || protocol == mesh.ProtocolCustody) && next.link.GetBytesPerSecond() >= minBytesPerSecond

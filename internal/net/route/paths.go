@@ -35,12 +35,15 @@ func (r *Router) IsFloodLink(id mesh.NodeID) bool {
 // It returns 0 if the channel is not shared.
 func (r *Router) GetFloodBytesPerSecond() float64 { return r.getFloodBytesPerSecond() }
 
-func (t *neighborTable) getFloodBytesPerSecond() float64 {
-	if !t.isShared {
+func (f *forwarder) getFloodBytesPerSecond() float64 {
+	if !f.neighbors.isShared {
 		return 0
 	}
 	const floodLinkCount = 1.3 // that a datagram takes from each drone
-	return floodLinkCount * t.layer.GetControlBytesPerSecond(link.InterfaceMesh)
+	rate := floodLinkCount * f.neighbors.layer.GetControlBytesPerSecond(link.InterfaceMesh)
+	// The control budget assumes fullDroneCount senders. Fewer divide the same airtime, up to the rate that the cells can pass on.
+	const fullDroneCount, maxCellBytesPerSecond = 100, 20_000
+	return max(rate, min(rate*fullDroneCount/float64(f.directory.routes.reachableCount), maxCellBytesPerSecond))
 }
 
 // GetListedPosition returns the position in the link list of drone. Only a shared channel has such lists.

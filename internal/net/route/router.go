@@ -111,6 +111,7 @@ func (r *Router) Tick() {
 	if r.drone != nil {
 		r.drone.runTimers(r.environment.Clock.Now())
 		r.relayWaves()
+		r.hedgeOverdue(r.environment.Clock.Now())
 	}
 }
 

@@ -21,8 +21,11 @@ const burstOfferFactor = 8
 
 // Broadcaster is the part of a drone's routing layer that serves a shared channel.
 type Broadcaster interface {
-	// Broadcast sends payload to nearly all drones and handhelds. It returns false if the channel is not shared, or payload is too large.
+	// Broadcast sends payload to nearly all drones and handhelds. It returns false unless GetWaveDelay is 0.
 	Broadcast(protocol mesh.Protocol, payload []byte) bool
+	// GetWaveDelay returns the least time until the swarm's rate allows a Broadcast. It returns mesh.Never if the channel is not
+	// shared, or payloadBytes do not fit.
+	GetWaveDelay(payloadBytes int) time.Duration
 	// BroadcastToCell is Broadcast for only this drone's handhelds, and less reliable.
 	BroadcastToCell(protocol mesh.Protocol, payload []byte) bool
 	// IsInCell reports whether the client id can hear this drone's broadcasts.
@@ -36,20 +39,21 @@ type Broadcaster interface {
 }
 
 func (l *Log) buildEntryRecord(e *entry, flags recordFlags) *record {
-	flags |= selectFlag(e.isDurable, flagDurable) | selectFlag(e.isCollecting(), flagCollecting)
+	flags |= selectFlag(e.isDurable, flagDurable) | selectFlag(e.isCollecting(), flagCollecting) | selectFlag(l.isWaveDeferred(e), flagUrgent)
 	return &record{kind: kindEntry, flags: flags, Entry: e.Entry, age: l.getAge(e), pending: e.pending, root: e.broadcastRoot}
 }
 
-// broadcastEntry broadcasts the new entry e, whose root is this drone, if that is urgent and the channel allows it.
-func (l *Log) broadcastEntry(e *entry) {
-	if l.broadcaster == nil || !e.isUrgent() {
-		return
-	}
+// broadcastEntry broadcasts e with pending as its recipients, if the channel allows that now. Otherwise it returns Broadcaster.GetWaveDelay.
+func (l *Log) broadcastEntry(e *entry, pending Recipients) (delay time.Duration) {
 	sent := l.buildEntryRecord(e, 0)
-	if sent.root = l.environment.Self.ID; l.broadcaster.Broadcast(mesh.ProtocolAllHands, appendRecord(nil, sent)) {
-		l.environment.Counters["all_hands_broadcasts"]++
-		e.broadcastRoot = sent.root
+	sent.flags, sent.root, sent.pending = sent.flags&^flagUrgent, l.environment.Self.ID, pending
+	payload := appendRecord(nil, sent)
+	if !l.broadcaster.Broadcast(mesh.ProtocolAllHands, payload) {
+		return l.broadcaster.GetWaveDelay(len(payload))
 	}
+	l.environment.Counters["all_hands_broadcasts"]++
+	e.broadcastRoot = sent.root
+	return 0
 }
 
 // broadcastToClients broadcasts the new entry e to this drone's clients, if it is urgent but not expedited and several lack it.
@@ -69,8 +73,11 @@ func (l *Log) broadcastToClients(e *entry) bool {
 	return l.broadcaster.BroadcastToCell(mesh.ProtocolAllHands, appendRecord(nil, sent))
 }
 
-// forwardEntry floods the new entry e, or its offers if it was broadcast.
+// forwardEntry floods the new entry e, or its offers if it was broadcast. It does nothing while e waits for its wave.
 func (l *Log) forwardEntry(e *entry, covered []mesh.NodeID) {
+	if l.isWaveDeferred(e) {
+		return
+	}
 	if e.broadcastRoot == 0 {
 		l.floodEntry(e, covered, 0)
 		return
@@ -111,6 +118,9 @@ const maxBroadcastReceiptDelay = 350 * time.Millisecond
 
 // handleBroadcastEntry takes the broadcast of root. It requests a delivery instead if only that can tell whether the predecessor must be awaited.
 func (e *Endpoint) handleBroadcastEntry(root mesh.NodeID, r *record) {
+	if p := e.publications.Get(r.ID); p != nil && !r.flags.has(flagUrgent) {
+		p.isBroadcast = true
+	}
 	drone := root
 	if len(e.config.Network.GetDroneLinks()) > 0 {
 		drone = e.config.Outbox.ChooseDrone(0, 0)

@@ -22,11 +22,28 @@ type lineBroadcaster struct {
 	swarm     *swarm
 	self      mesh.Peer
 	isReached func(mesh.NodeID) bool // nil refuses every broadcast
+	rate      *waveRate              // nil is no limit
+}
+
+// waveRate allows all drones together one broadcast per interval, after a burst that is worth burstDuration.
+type waveRate struct{ interval, burstDuration, nextAt time.Duration }
+
+func (b lineBroadcaster) GetWaveDelay(int) time.Duration {
+	if b.isReached == nil {
+		return mesh.Never
+	}
+	if b.rate == nil {
+		return 0
+	}
+	return max(0, b.rate.nextAt-b.swarm.Now())
 }
 
 func (b lineBroadcaster) Broadcast(_ mesh.Protocol, payload []byte) bool {
-	if b.isReached == nil {
+	if b.GetWaveDelay(len(payload)) > 0 {
 		return false
+	}
+	if b.rate != nil {
+		b.rate.nextAt = max(b.rate.nextAt, b.swarm.Now()-b.rate.burstDuration) + b.rate.interval
 	}
 	for index, drone := range b.swarm.drones {
 		if d(index) != b.self.ID && b.isReached(d(index)) {
@@ -60,7 +77,7 @@ func newBroadcastingLine(t *testing.T, isReached func(mesh.NodeID) bool) *swarm 
 	s := newLine(t, 6, 18, 0)
 	s.Hold = 200 * time.Millisecond
 	for _, drone := range s.drones {
-		drone.broadcaster = lineBroadcaster{s, drone.environment.Self, isReached}
+		drone.broadcaster = lineBroadcaster{swarm: s, self: drone.environment.Self, isReached: isReached}
 	}
 	return s
 }
@@ -137,7 +154,7 @@ func TestBurstOfEntriesStaysWithinTheBudget(t *testing.T) {
 func TestRelayedHandheldGetsABroadcastEntryInAUnicastAtOnce(t *testing.T) {
 	s := newLine(t, 2, relayedHandheld.Index()+1, 0)
 	for _, drone := range s.drones {
-		drone.broadcaster = lineBroadcaster{s, drone.environment.Self, func(id mesh.NodeID) bool { return id != relayedHandheld }}
+		drone.broadcaster = lineBroadcaster{swarm: s, self: drone.environment.Self, isReached: func(id mesh.NodeID) bool { return id != relayedHandheld }}
 	}
 	sent := s.publishEntry(1, PriorityMayday, 200, false)
 	s.waitUntil(100*time.Millisecond, "the handheld has it", func() bool { return s.handhelds[relayedHandheld.Index()].hasReceived(sent.ID) })

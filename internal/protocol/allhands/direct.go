@@ -69,12 +69,30 @@ func (e *Endpoint) sendPage(recipient mesh.NodeID) (count int) {
 	for id, p := range e.publications.All() {
 		if (count < maxIntakeCount || p.priority == PriorityMayday) && e.config.Outbox.IsPending(id, recipient) {
 			count++
-			e.config.Environment.Counters["all_hands_direct_deliveries"]++
-			entry, age, _ := e.config.Outbox.BuildEntry(id)
-			e.sendRecord(recipient, selectClass(&entry), &record{kind: kindDelivery, flags: selectFlag(entry.isUrgent(), flagUrgent), Entry: entry, age: age}, 0)
+			e.sendDelivery(recipient, id, true)
 		}
 	}
 	return count
+}
+
+// sendDelivery sends the published entry id in mesh.ClassMessage, unless both the entry and isUrgent allow mesh.ClassUrgent.
+func (e *Endpoint) sendDelivery(recipient mesh.NodeID, id ID, isUrgent bool) {
+	e.config.Environment.Counters["all_hands_direct_deliveries"]++
+	entry, age, _ := e.config.Outbox.BuildEntry(id)
+	class := mesh.ClassMessage
+	if isUrgent {
+		class = selectClass(&entry)
+	}
+	e.sendRecord(recipient, class, &record{kind: kindDelivery, flags: selectFlag(entry.isUrgent(), flagUrgent), Entry: entry, age: age}, 0)
+}
+
+// DeliverIfDeferred takes a published entry that recipient lacks, and for which a new message to it waits. In a burst, the entry's wave
+// may be half a minute away, so this handheld sends it once itself. isUrgent is that of the new message.
+func (e *Endpoint) DeliverIfDeferred(id ID, recipient mesh.NodeID, isUrgent bool) {
+	if p := e.publications.Get(id); p != nil && p.priority != PriorityOrdinary && !p.isBroadcast && !p.sentTo.Has(recipient) && e.config.Network.IsInBroadcastBurst() {
+		p.sentTo.Add(recipient)
+		e.sendDelivery(recipient, id, isUrgent)
+	}
 }
 
 func (e *Endpoint) handleDirectReceipt(origin mesh.NodeID, id ID) {

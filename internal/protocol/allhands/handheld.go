@@ -86,8 +86,12 @@ func (e *Endpoint) sendRecord(drone mesh.NodeID, class mesh.Class, r *record, ma
 	return e.batcher.addRecord(drone, class, r)
 }
 
-// Acknowledge sends drone the receipt of the entry id, which must be synced in the inbox.
+// Acknowledge sends drone the receipt of the entry id, which must be synced in the inbox. In a burst, no receipt crosses the mesh to
+// a drone: this handheld's next anchor asks for them all at once.
 func (e *Endpoint) Acknowledge(drone mesh.NodeID, id ID) {
+	if _, isLinked := e.config.Network.GetLink(drone); !isLinked && drone.IsDrone() && e.config.Network.IsInBroadcastBurst() {
+		return
+	}
 	e.sendRecord(drone, mesh.ClassDeferred, &record{kind: kindReceipt, Entry: Entry{ID: id}}, e.getReceiptDelay(id))
 }
 

@@ -55,6 +55,7 @@ type Log struct {
 	clients     ordered.Map[mesh.NodeID, *client]
 	collector
 	expediter
+	waveQueue
 	budget
 	repair
 	findDistantDrone func(partner mesh.NodeID) mesh.NodeID
@@ -77,6 +78,7 @@ func NewLog(config Config) *Log {
 	}
 	l.maintenanceTimer.Fire, l.reportTimer.Fire, l.syncer = l.runMaintenance, l.sendReports, l.newSyncer()
 	l.arrivalTimer.Fire, l.paidUntil = l.checkArrivals, environment.Clock.Now()
+	l.waveTimer.Fire = l.sendDeferredWave
 	l.loadEntries()
 	l.timers.ScheduleAfter(&l.maintenanceTimer, 0)
 	config.Network.Handle(mesh.ProtocolAllHands, l.handleDatagram)
@@ -186,16 +188,16 @@ func (l *Log) addEntry(origin mesh.NodeID, r *record, isDurable bool) *entry {
 	if r.flags.has(flagCollecting) {
 		l.startCollection(e, origin, r.root)
 	}
-	if !r.flags.has(flagRequested) {
-		l.expediteEntry(e)
-	}
 	l.insertEntry(e)
 	if isDurable {
 		l.makeDurable(e)
 	}
 	l.evictTransients(e.Priority)
 	if origin.IsHandheld() {
-		l.broadcastEntry(e)
+		l.startWave(e)
+	}
+	if !r.flags.has(flagRequested) && !r.flags.has(flagUrgent) && !l.isWaveDeferred(e) {
+		l.expediteEntry(e)
 	}
 	l.pushToClients(e, e.broadcastRoot != 0 && (origin == e.broadcastRoot && !r.flags.has(flagRequested) || origin.IsHandheld()) || l.broadcastToClients(e))
 	l.timers.ScheduleWithin(&l.maintenanceTimer, maintenanceInterval)
@@ -214,7 +216,7 @@ func (l *Log) handleSubmission(r *record) {
 				return
 			}
 		}
-		r.flags, r.root = r.flags|flagCollecting, 0
+		r.flags, r.root = r.flags&^flagUrgent|flagCollecting, 0
 		l.forwardEntry(l.addEntry(r.ID.Sender.ID, r, isDurable), nil)
 	} else {
 		l.mergePending(r.ID, r.pending)
@@ -281,11 +283,15 @@ func (l *Log) handleEntry(origin mesh.NodeID, r *record, covered []mesh.NodeID) 
 		if isDurable && !e.isDurable {
 			l.makeDurable(e)
 		}
-		e.addCovered(covered)
+		if e.addCovered(covered); r.root != 0 {
+			l.deferredWaves[e.Priority].Delete(e.ID) // the sender has submitted it to another root too
+		}
 		l.mergePending(r.ID, r.pending)
 	case isKnown || l.isComplete(r.pending):
 		l.mergePending(r.ID, r.pending)
 		l.sendState(origin, mesh.ClassMessage, r.ID, 0)
+	case r.flags.has(flagUrgent):
+		l.addEntry(origin, r, isDurable)
 	case r.flags.has(flagRequested) && r.root == 0:
 		l.floodState(l.addEntry(origin, r, isDurable).ID, []mesh.NodeID{origin}, 0)
 	default:

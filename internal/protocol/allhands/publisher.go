@@ -36,7 +36,10 @@ type publication struct {
 	// lackingDrone has answered that it lacks the entry, and gets the next submission.
 	lackingDrone mesh.NodeID
 	attemptCount int
-	timer        timer.Timer
+	// isBroadcast reports that this handheld has heard its wave. sentTo holds the recipients of DeliverIfDeferred.
+	isBroadcast bool
+	sentTo      Recipients
+	timer       timer.Timer
 }
 
 type publisher struct {

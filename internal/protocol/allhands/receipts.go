@@ -33,6 +33,7 @@ const (
 type collection struct {
 	parent        mesh.NodeID // the sender at the root; 0 once the collection has ended
 	broadcastRoot mesh.NodeID // 0 unless the root has broadcast the entry
+	startedAt     time.Duration
 	changedAt     time.Duration
 	covered       []mesh.NodeID // the drones that get the entry from others
 }
@@ -61,7 +62,8 @@ type stateFlood struct {
 }
 
 func (l *Log) startCollection(e *entry, parent, broadcastRoot mesh.NodeID) {
-	e.parent, e.broadcastRoot, e.changedAt = parent, broadcastRoot, e.arrivedAt
+	now := l.environment.Clock.Now()
+	e.parent, e.broadcastRoot, e.startedAt, e.changedAt = parent, broadcastRoot, now, now
 	l.collecting.Set(e.ID, e)
 }
 
@@ -80,7 +82,8 @@ func (l *Log) endDueCollections() {
 	now, hopDelay := l.environment.Clock.Now(), l.getHopDelay()
 	timeout := min(collectionTimeout+collectionHopCount*hopDelay, maxCollectionTimeout)
 	for _, e := range l.collecting.All() {
-		switch age := now - e.arrivedAt; {
+		switch age := now - e.startedAt; {
+		case l.isWaveDeferred(e) && !e.isDeleted: // its flooded state would make every drone request it
 		case e.isDeleted || age >= timeout:
 			l.endCollection(e)
 		case e.parent.IsHandheld() && (now-e.changedAt >= settleDelay+settleHopCount*hopDelay || age >= timeout/2):

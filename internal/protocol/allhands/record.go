@@ -42,6 +42,7 @@ const (
 	// flagPredecessorDelivered on kindDelivery means that the recipient has sent a receipt for Entry.Predecessor.
 	flagPredecessorDelivered
 	// flagUrgent on kindOffer and kindDelivery marks an urgent entry. On kindRequest it asks for a broadcast entry at once.
+	// On kindEntry it means that the origin will broadcast the entry, which is therefore not forwarded.
 	flagUrgent
 )
 

@@ -38,7 +38,7 @@ func (l *Log) sendThirdCopyQueries() {
 	for id, query := range l.thirdCopyQueries.All() {
 		if !l.entries.Has(id) {
 			l.thirdCopyQueries.Delete(id)
-		} else if now >= query.dueAt && l.hasSpareBudget() && l.network.IsReachable(id.Sender.ID) {
+		} else if now >= query.dueAt && l.hasSpareBudget() && !l.isWaveDeferred(l.entries.Get(id)) && l.network.IsReachable(id.Sender.ID) {
 			if distant := l.findDistantDrone(query.partner); distant != 0 {
 				l.sendRecord(distant, mesh.ClassMessage, &record{kind: kindThirdCopy, Entry: Entry{ID: id}})
 				query.dueAt = now + l.environment.ComputeBackoff(minRetryInterval+thirdCopyHopCount*l.getHopDelay(), query.sentCount, maxPollInterval)

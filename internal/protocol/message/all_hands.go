@@ -70,7 +70,9 @@ func (s *sender) publishMessage(m *outgoing) {
 			continue
 		}
 		m.directPredecessors = append(m.directPredecessors, tail)
-		for earlier := tail; m.Urgent && earlier != nil && !earlier.isUrgent; earlier = earlier.previous {
+		// In a burst, these transmissions and their urgent receipts would take three times the airtime of those to the posts.
+		isEscalated := m.Urgent && (s.needsLink(m, index) || !s.network.IsInBroadcastBurst())
+		for earlier := tail; isEscalated && earlier != nil && !earlier.isUrgent; earlier = earlier.previous {
 			earlier.escalateFor(m.isMayday() && s.needsLink(m, index) || earlier.message.custodian != 0) // its drone does not learn of m
 		}
 	}
@@ -87,6 +89,11 @@ func (s *sender) publishMessage(m *outgoing) {
 func (s *sender) followPredecessors(m *outgoing) {
 	if !m.isAllHands() {
 		m.earlierInLog = s.logTails[m.lane]
+		for _, l := range m.links {
+			if earlier := m.findLogPredecessor(l.recipient); earlier != nil && l.recipient != s.Self.ID {
+				s.log.DeliverIfDeferred(allhands.ID(earlier.id), l.recipient, m.Urgent)
+			}
+		}
 	}
 	for _, earlier := range m.appendLogPredecessors(nil) {
 		earlier.followers = append(earlier.followers, m)

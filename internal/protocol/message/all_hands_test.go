@@ -212,3 +212,48 @@ func TestHandheldThatMissedAnAllHandsMessageGetsItAgainPromptly(t *testing.T) {
 		require.EqualValues(t, 3, deliveryCount, "seed %d: two pushes and one repetition", seed)
 	}
 }
+
+// The drones never deliver the mayday here, as if its wave were deferred.
+func TestSenderInABurstDeliversTheMaydayForWhichALaterMessageWaits(t *testing.T) {
+	for isInBurst, expected := range map[bool][]string{true: {"mayday", "later"}, false: nil} {
+		s := newSwarm(t, 1, 2, 3)
+		s.IsInBroadcastBurst = isInBurst
+		s.Filter = func(datagram harness.Datagram) bool {
+			return datagram.Protocol != mesh.ProtocolAllHands || datagram.Origin.ID.IsHandheld() || datagram.Destination.IsDrone() || datagram.Destination == mesh.HandheldID(0)
+		}
+		s.sendMayday(0)
+		s.Run(300 * time.Millisecond)
+		s.sendText(0, "later", 1)
+		s.Run(300 * time.Millisecond)
+		require.Equal(t, expected, s.readBodies(1), isInBurst)
+		require.Empty(t, s.readBodies(2), isInBurst)
+	}
+}
+
+func TestMaydayEscalatesItsPredecessorsToRescuersOnlyOutsideABurst(t *testing.T) {
+	for _, isInBurst := range []bool{false, true} {
+		s := newContendedSwarm(t, 1, 2, 2)
+		s.IsInBroadcastBurst = isInBurst
+		s.Filter = func(datagram harness.Datagram) bool {
+			return datagram.Destination != mesh.HandheldID(1) || datagram.Origin.ID.IsHandheld() && datagram.Class == mesh.ClassUrgent
+		}
+		s.sendText(0, "earlier", 1)
+		s.Run(50 * time.Millisecond)
+		s.sendMayday(0)
+		s.Run(100 * time.Millisecond)
+		require.Equal(t, !isInBurst, len(s.readBodies(1)) > 0, isInBurst)
+		s.Filter = nil
+		s.waitUntilIdle()
+		require.Equal(t, []string{"earlier", "mayday"}, s.readBodies(1), isInBurst)
+	}
+}
+
+func TestUrgentMessageOnASharedChannelDoesNotWaitForTheLostSubmissionOfItsPredecessor(t *testing.T) {
+	s := newContendedSwarm(t, 1, 2, 2)
+	s.Filter = func(datagram harness.Datagram) bool { return datagram.Class == mesh.ClassUrgent }
+	s.sendText(0, "earlier", 1)
+	s.Run(time.Second)
+	s.sendRequest(0, Request{Content: Content{Body: []byte("urgent"), Urgent: true}, Recipients: []mesh.NodeID{mesh.HandheldID(1)}})
+	s.Run(100 * time.Millisecond)
+	require.Equal(t, []string{"earlier", "urgent"}, s.readBodies(1))
+}

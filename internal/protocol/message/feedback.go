@@ -16,6 +16,8 @@ const (
 	urgentSpeedup = 8
 	// minSharedUrgentTimeout covers a handover or a detour on a shared channel, neither of which loses a datagram.
 	minSharedUrgentTimeout = 300 * time.Millisecond
+	// burstUrgentTimeout applies during a mass mayday, in which shorter ones tripled the urgent frames. Each hop repairs its own losses.
+	burstUrgentTimeout = 2500 * time.Millisecond
 	// feedbackLifetime ends an estimate without new samples, so that a past congestion delays no retry.
 	feedbackLifetime, sharedReportLifetime = maxFeedbackTimeout, 2 * time.Minute
 )
@@ -78,6 +80,9 @@ func (p *port) getTimeout() time.Duration {
 // getUrgentTimeout is getTimeout for an urgent datagram. Urgent messages are too rare to measure a contended mesh, on which
 // a retry follows the first transmission into the same queues.
 func (p *port) getUrgentTimeout() time.Duration {
+	if p.network.IsInBroadcastBurst() { // the receipt is an ordinary datagram
+		return burstUrgentTimeout
+	}
 	timeout := max(p.getPath().timeout/2, p.getFeedbackTimeout(true))
 	if p.isOnSharedChannel() {
 		timeout = max(timeout, minSharedUrgentTimeout, min(p.getFeedbackTimeout(false)/urgentSpeedup, 2*minSharedUrgentTimeout))

@@ -30,7 +30,7 @@ func (s *sender) addLink(m *outgoing, index int) {
 	}
 	// The dispatcher would escalate only the messages of this ID.Sender.
 	for earlier := l.previous; m.Urgent && earlier != nil && !earlier.isUrgent; earlier = earlier.previous {
-		earlier.escalateFor(m.isMayday())
+		earlier.escalateFor(m.isMayday() || s.isOnSharedChannel() && m.id.Sequence-earlier.id.Sequence <= urgentPushRank)
 	}
 	dueAt := s.Clock.Now()
 	switch {
@@ -42,7 +42,8 @@ func (s *sender) addLink(m *outgoing, index int) {
 }
 
 // escalateFor makes l urgent, because an urgent message waits for it. If l goes to a drone in reach, that drone delivers it, so the
-// sender does so at once only if isDirect. Only a mayday is worth a second transmission of all its predecessors.
+// sender does so at once only if isDirect. Only a mayday is worth a second transmission of all its predecessors. On a shared
+// channel the latest few always are, because a batch that the radio has lost is repeated only after a second.
 func (l *link) escalateFor(isDirect bool) {
 	s, earlier := l.sender, l.message
 	_, isLinked := s.network.GetLink(earlier.custodian)

@@ -112,6 +112,7 @@ func (p *port) sendDatagram(destination mesh.NodeID, isUrgent bool, datagram wir
 
 // sendConfirmation sends a datagram that delays no delivery. An ordinary one waits for another frame on a contended access link.
 func (p *port) sendConfirmation(destination mesh.NodeID, isUrgent bool, datagram wire.Buffer) {
+	isUrgent = isUrgent && !p.network.IsInBroadcastBurst()
 	class := selectClass(isUrgent)
 	if _, isLinked := p.network.GetLink(destination); !isUrgent && (p.Self.ID.IsHandheld() || destination.IsHandheld() && isLinked) {
 		class = mesh.ClassDeferred

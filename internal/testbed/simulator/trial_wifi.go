@@ -30,6 +30,17 @@ var wifiFaultKinds = []faultKind{
 	{"saturated_channel", func(t *trial) {
 		t.addFillerTraffic(drawChoice(t.random, radio.BroadcastMesh, radio.BroadcastAccess), 0.6, t.Now()+t.drawFaultDuration())
 	}},
+	{"mass_mayday", func(t *trial) { // faster than the waves, so that some wait at their roots
+		if t.counters["trial_mass_maydays"] == 2 { // a narrow mesh needs over a minute to delete the entries of many
+			return
+		}
+		t.counters["trial_mass_maydays"]++
+		for range 15 + t.random.IntN(30) {
+			if sender := t.drawHandheld(); t.IsRunning(sender) {
+				t.SendMayday(sender)
+			}
+		}
+	}},
 	{"position_error", func(t *trial) { // the drone changes its access channel, and expects the wrong partners to overhear
 		drone, errorM := t.drawDrone(), drawChoice(t.random, 500.0, 3000, 10_000)
 		t.positionErrors[drone] = geo.Point{X: t.random.NormFloat64(), Y: t.random.NormFloat64()}.Scale(errorM)

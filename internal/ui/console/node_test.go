@@ -107,6 +107,8 @@ func (r *process) GetDroneLinks() []mesh.Link {
 
 func (*process) ListDirectPeers() []mesh.NodeID { return nil }
 
+func (*process) IsInBroadcastBurst() bool { return false }
+
 func (r *process) IsHandingOver() bool { return r.p.network != nil && r.p.network.isHandingOver.Load() }
 
 func (r *process) GetChannel(mesh.NodeID) mesh.Channel { return mesh.Channel{} }

@@ -142,6 +142,8 @@ func (*network) PostponeHandover(time.Duration) {}
 
 func (*network) IsHandingOver() bool { return false }
 
+func (n *network) IsInBroadcastBurst() bool { return n.node.world.IsInBroadcastBurst }
+
 func (n *network) MonitorNeighbor(peer mesh.Peer, _ time.Duration) mesh.Liveness {
 	link, isLinked := n.GetLink(peer.ID)
 	if !isLinked || peer.Incarnation != 0 && link.Peer != peer {

@@ -24,7 +24,9 @@ type World struct {
 	// Hold, if positive, makes the links report a shared channel with that mesh.Link.Hold. Their QueueDelay is longer by
 	// ChannelWait. Neither delays a datagram.
 	Hold, ChannelWait time.Duration
-	SyncLatency       time.Duration
+	// IsInBroadcastBurst is the result of mesh.Network.IsInBroadcastBurst on every node.
+	IsInBroadcastBurst bool
+	SyncLatency        time.Duration
 	// CapacityBytes is the store capacity of nodes started from now on. Zero selects the default.
 	CapacityBytes int64
 	// Filter sees every datagram that is sent, and drops it by returning false.

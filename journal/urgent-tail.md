@@ -1,0 +1,24 @@
+# The slowest urgent messages
+
+**Problem.** The urgent p99 was 0.58 to 1.0 s on Wi-Fi, against a limit of 0.5 s. A temporary trace logged every hop of every urgent message:
+`swarmnet simulate wifi.yaml --seed 9601 --job-rate 200 --message-rate 3333 --duration 20s --set messages.urgent_fraction=0.008`.
+
+Of 543 messages, 15 took over 0.4 s. Twelve of them waited 0.3 to 0.55 s at one blocked mesh link: 80 ms for the delayed acknowledgement, and three probe timeouts with their margin for congestion.
+Two lost frames on several hops, and one waited 0.9 s for a predecessor whose batch the access radio had lost. None waited for the directory.
+
+## Chosen
+
+- The next hop acknowledges an urgent message at once. If it has not after 60 ms and three round trips, a copy takes a detour.
+- A copy ends where it rejoins the path of the original, and a drone hedges at most one urgent message in 16.
+- On a shared channel, the sender of an urgent message also transmits its latest eight predecessors.
+
+| Same command | Urgent p99 | Over 0.4 s, of 543 | Message p99 | Hedges |
+|---|---|---|---|---|
+| Before | 505 ms | 15 | 2,425 ms | |
+| After, without the merging | 323 ms | 2 | 2,349 ms | 158 |
+
+[An earlier hedge](detours.md#rejected-hedging) gained little and overloaded the mesh. It waited 130 ms for an acknowledgement that was itself delayed by 80 ms, so it fired on healthy links, and each copy travelled to the end.
+
+**Wrong guess: that a bounded share of hedges is harmless.** The bound is for one drone, and a path has a dozen. In [a mass mayday](mayday-burst.md) the post got nearly every datagram twice, and answered each. With the merging, about as many copies end as are made.
+
+The remaining slow messages meet a handover of their recipient, which takes 290 ms, or lose a frame on access, where no other path exists.
