@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/vuhara/swarmnet/internal/base/geo"
+	"github.com/vuhara/swarmnet/internal/planner/area"
 	"github.com/vuhara/swarmnet/internal/planner/capacity"
 )
 
@@ -37,7 +38,11 @@ type deployment struct {
 	cutOffCount              int
 }
 
+// evaluateStations returns nil if two of stations are too close to each other.
 func (m *mission) evaluateStations(stations []geo.Point, channels channelSet) *deployment {
+	if findClosestPair(stations) < minSeparationM {
+		return nil
+	}
 	layout := capacity.Layout{Stations: stations, Users: m.users, CommandPost: m.commandPost, Profile: channels.model.GetProfile(), GroundLossDB: m.request.GroundLossDB}
 	d := &deployment{mission: m, channels: channels, network: capacity.NewNetwork(layout)}
 	d.estimate, d.cutOffCount = d.network.EstimateLoad(m.load), d.network.CountCutOffDrones()
@@ -59,9 +64,9 @@ func (m *mission) evaluateStations(stations []geo.Point, channels channelSet) *d
 
 func (d *deployment) hasCoverage() bool { return d.cutOffCount == 0 && d.holeShare <= maxHoleShare }
 
-// isSufficient reports whether the load fits even if the estimate is too high by the tolerance.
+// isSufficient reports whether the load fits even if the estimate is too high by the tolerance. d may be nil.
 func (d *deployment) isSufficient() bool {
-	return d.hasCoverage() && d.estimate.Headroom >= 1+tolerance
+	return d != nil && d.hasCoverage() && d.estimate.Headroom >= 1+tolerance
 }
 
 // isBetter prefers a connected mesh, then coverage, and then capacity.
@@ -97,29 +102,30 @@ func selectBest[T any](best *deployment, options []T, create func(T) *deployment
 	return best
 }
 
-// deployDrones chooses the channels for count evenly spread stations, and then how many of those move to the crowds.
+// deployDrones tries count stations singly and in pairs. For each it chooses the channels, and then how many stations move to the crowds.
+// The result is nil if the stations would be too close to each other.
 func (m *mission) deployDrones(count int) *deployment {
-	stations := placeStations(m.area, listGroundSamples(m.area, nil, 0), count)
-	even := selectBest(nil, m.channelSets, func(channels channelSet) *deployment { return m.evaluateStations(stations, channels) })
-	if len(m.crowds) == 0 {
-		return even
-	}
-	return selectBest(even, crowdShares, func(share float64) *deployment {
-		if stations := placeStations(m.area, listGroundSamples(m.area, m.crowds, share), count); findClosestPair(stations) >= minSeparationM {
-			return m.evaluateStations(stations, even.channels)
+	type placer func(*area.Area, []groundSample, int) []geo.Point
+	return selectBest(nil, []placer{placeStations, placePairs}, func(place placer) *deployment {
+		stations := place(m.area, listGroundSamples(m.area, nil, 0), count)
+		best := selectBest(nil, m.channelSets, func(channels channelSet) *deployment { return m.evaluateStations(stations, channels) })
+		if best == nil || len(m.crowds) == 0 {
+			return best
 		}
-		return nil
+		return selectBest(best, crowdShares, func(share float64) *deployment {
+			return m.evaluateStations(place(m.area, listGroundSamples(m.area, m.crowds, share), count), best.channels)
+		})
 	})
 }
 
-// findSmallestFleet returns a sufficient deployment with one drone more than an insufficient one, or else the best that it has tried.
+// findSmallestFleet returns a sufficient deployment with one drone more than an insufficient one, or else the best that it has tried, or nil.
 func (m *mission) findSmallestFleet() (best *deployment) {
 	best = m.deployDrones(minProposedCount)
 	low := minProposedCount
-	for count := low; !best.isSufficient() && count < maxDroneCount && (!best.hasCoverage() || count <= 2*len(best.network.Stations)+minFutileCount); {
+	for count := low; best != nil && !best.isSufficient() && count < maxDroneCount && (!best.hasCoverage() || count <= 2*len(best.network.Stations)+minFutileCount); {
 		low, count = count, min(int(math.Ceil(fleetGrowth*float64(count))), maxDroneCount)
 		d := m.deployDrones(count)
-		if findClosestPair(d.network.Stations) < minSeparationM {
+		if d == nil {
 			break
 		}
 		if d.isSufficient() || d.isBetter(best) || !best.hasCoverage() && d.holeShare <= best.holeShare {

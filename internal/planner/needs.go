@@ -19,21 +19,21 @@ type site struct {
 
 // findNeeds returns each drone's share of its limit, and the best sites for another drone. Both are for teams that may be anywhere,
 // and not for the plan's random ones. The shares are scaled to agree with the plan's headroom.
-func (d *deployment) findNeeds() (usages []float64, sites []site) {
-	network, teamedCount := *d.network, 0.0
-	network.Users = listUsers(slices.DeleteFunc(slices.Clone(d.groups), func(g group) bool {
+func (p *Plan) findNeeds() (usages []float64, sites []site) {
+	network, teamedCount := *p.network, 0.0
+	network.Users = listUsers(slices.DeleteFunc(slices.Clone(p.groups), func(g group) bool {
 		if g.kind == kindTeam {
 			teamedCount += float64(g.count)
 		}
 		return g.kind == kindTeam
 	}))
-	count := teamedCount * sampleStride / float64(len(d.area.Samples))
-	for index := 0; index < len(d.area.Samples) && count > 0; index += sampleStride {
-		network.Users = append(network.Users, capacity.User{Position: d.area.Samples[index], Count: count, JobWeight: count, MessageWeight: count})
+	count := teamedCount * sampleStride / float64(len(p.area.Samples))
+	for index := 0; index < len(p.area.Samples) && count > 0; index += sampleStride {
+		network.Users = append(network.Users, capacity.User{Position: p.area.Samples[index], Count: count, JobWeight: count, MessageWeight: count})
 	}
-	estimate := network.EstimateLoad(d.load)
+	estimate := network.EstimateLoad(p.load)
 	for _, usage := range estimate.Usages {
-		usages = append(usages, usage*cmp.Or(estimate.Headroom, 1)/cmp.Or(d.estimate.Headroom, estimate.Headroom, 1))
+		usages = append(usages, usage*cmp.Or(estimate.Headroom, 1)/cmp.Or(p.estimate.Headroom, estimate.Headroom, 1))
 	}
 	const purposeContact, purposeOverload, purposeRedundancy = "Serve rescuers who have no drone", "Relieve overloaded drones", "Give rescuers a second drone in reach"
 	needs := map[string][]advice.Need{}
@@ -44,7 +44,7 @@ func (d *deployment) findNeeds() (usages []float64, sites []site) {
 		switch server := estimate.Servers[index]; {
 		case server < 0:
 			addNeed(purposeContact, advice.ContactBenefit)
-		case usages[server] > 1:
+		case usages[server] > 1 && (p.sufficientCount > 0 || p.isSufficient()): // otherwise drones would only share the same channels
 			addNeed(purposeOverload, advice.GetOverloadBenefit(1-1/usages[server]))
 		case network.CountDronesInReach(user.Position) == 1:
 			addNeed(purposeRedundancy, advice.RedundancyBenefit)

@@ -86,7 +86,7 @@ func (p *Plan) layOutMap() (view mapView) {
 	view.Outline = outline.String()
 
 	spacing := scale * math.Sqrt(1e6*p.area.SquareKM/float64(len(p.network.Stations)))
-	radius := math.Round(min(max(spacing/4, 5), 19))
+	radius := math.Round(min(max(min(spacing/4, 0.7*scale*findClosestPair(p.network.Stations)), 6), 19))
 	view.FontSize = 0.75 * radius
 	for _, s := range p.listStations() {
 		m := newMarker(s.Point, s.ID.String(), fmt.Sprintf("%s: %d%% of its limit, channel %d", s.ID, s.LoadPercent, s.Channel))

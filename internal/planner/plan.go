@@ -42,13 +42,13 @@ func Create(r *Request) (*Plan, error) {
 	p := &Plan{}
 	if r.Fleet.DronesInAir == 0 {
 		p.deployment = m.findSmallestFleet()
-	} else if p.deployment = m.deployDrones(r.Fleet.DronesInAir); !p.isSufficient() {
+	} else if p.deployment = m.deployDrones(r.Fleet.DronesInAir); p.deployment != nil && !p.isSufficient() {
 		if smallest := m.findSmallestFleet(); smallest.isSufficient() {
 			p.sufficientCount = len(smallest.network.Stations)
 		}
 	}
-	if distanceM := findClosestPair(p.network.Stations); distanceM < minSeparationM {
-		return nil, r.locations.NewError("fleet.drones_in_air", "two of %d stations would be %.0f m apart in this area, expected at least %d m", len(p.network.Stations), distanceM, minSeparationM)
+	if p.deployment == nil {
+		return nil, r.locations.NewError("fleet.drones_in_air", "the stations would be too close in this area, expected at least %d m between two", minSeparationM)
 	}
 	for _, station := range p.network.Stations {
 		p.rotations = append(p.rotations, r.Fleet.planRotation(m.launchSites, station))

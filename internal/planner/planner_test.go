@@ -111,9 +111,28 @@ func TestLoadBeyondTheChannelsFitsNoFleet(t *testing.T) {
 	p := requirePlan(t, map[string]string{"country": "TZ", "load": "{rescuers: 150, jobs_per_s: 300, messages_per_s: 5000}"})
 	assert.Equal(t, DoesNotFit, p.GetVerdict())
 	assert.Contains(t, p.ListProblems()[1], "No fleet")
-	assert.Contains(t, p.sites[0].purpose, "overloaded")
+	assert.NotContains(t, fmt.Sprint(p.sites), "overloaded")
 	assert.Equal(t, []int{1, 6, 11}, slices.Concat(p.channels.config.Access.Channels, p.channels.config.Mesh.Channels))
 	assert.Contains(t, p.ListCautions()[0], "share a band")
+}
+
+func TestOverloadedCrowdIsTheFirstSiteForAnotherDrone(t *testing.T) {
+	p := requirePlan(t, map[string]string{
+		"fleet": "{drones_in_air: 6, flight_minutes: 40}", "load": "{rescuers: 150, jobs_per_s: 20, messages_per_s: 10, work_ms: 400}", "crowds": `[{at: "39.745, -105.5", rescuers: 100}]`,
+	})
+	assert.Contains(t, p.sites[0].purpose, "overloaded")
+	assert.Less(t, p.sites[0].Position.Distance(p.crowds[0].center), 300.0)
+}
+
+func TestStationsFormPairsWhereTheMeshIsWeak(t *testing.T) {
+	p := requirePlan(t, map[string]string{
+		"area": `{center: "39.74, -105.51", width_m: 5000, height_m: 4500}`, "radios": "{mesh_channel: 36, mesh_width_mhz: 80}", "fleet": "{drones_in_air: 19, flight_minutes: 40}",
+		"load": "{rescuers: 300, jobs_per_s: 30, messages_per_s: 100}",
+	})
+	require.Len(t, p.network.Stations, 19)
+	for pair := range slices.Chunk(p.network.Stations[:18], 2) {
+		assert.InDelta(t, pairSeparationM, pair[0].Distance(pair[1]), 0.01)
+	}
 }
 
 func TestDroneServesALimitedNumberOfHandhelds(t *testing.T) {
@@ -192,7 +211,7 @@ func TestInvalidRequestNamesTheKeyAndTheCause(t *testing.T) {
 		"load.jobs_per_s: expected 0 to":           {"load": "{rescuers: 150, jobs_per_s: .nan, messages_per_s: 1}"},
 		"fleet.drones_in_air: expected 2 to 1000":  {"fleet": "{drones_in_air: 0, flight_minutes: 40}"},
 		"fleet.drones: unknown key":                {"fleet": "{drones: 12, flight_minutes: 40}"},
-		"apart in this area, expected at least 30": {"area": `{center: "39.74, -105.51", width_m: 100, height_m: 100}`, "fleet": "{drones_in_air: 20, flight_minutes: 40}"},
+		"close in this area, expected at least 30": {"area": `{center: "39.74, -105.51", width_m: 100, height_m: 100}`, "fleet": "{drones_in_air: 20, flight_minutes: 40}"},
 	} {
 		_, err := createPlan(t, keys)
 		assert.ErrorContains(t, err, expected)

@@ -16,6 +16,8 @@ const (
 	crowdSampleCount = 200
 	// minSeparationM is the least distance between two stations.
 	minSeparationM = 30
+	// pairSeparationM lets the two drones of a pair overhear nearly all of each other's uploads.
+	pairSeparationM = 150
 )
 
 // groundSample is a point with the share of the stations that it attracts.
@@ -65,8 +67,7 @@ func listGroundSamples(a *area.Area, crowds []group, crowdShare float64) (sample
 	return samples
 }
 
-// divideIntoRows splits items into about equal rows from south to north, each ordered from west to east. Of the count cells
-// in all rows, it returns the items of each.
+// divideIntoRows splits samples into count cells of about equal weight, in rowCount rows.
 func divideIntoRows(samples []groundSample, count, rowCount int) (cells [][]groundSample) {
 	// takeWeight splits off the first samples whose weight is nearest to weight, and leaves one for each of restCount cells.
 	takeWeight := func(samples []groundSample, weight float64, takenCount, restCount int) (taken, rest []groundSample) {
@@ -127,10 +128,30 @@ func placeStations(a *area.Area, samples []groundSample, count int) []geo.Point 
 		}
 	}
 	slices.SortFunc(stations, func(a, b geo.Point) int { return cmp.Compare(a.Y, b.Y) })
-	for rowIndex := range rowCount {
-		slices.SortFunc(stations[rowIndex*count/rowCount:(rowIndex+1)*count/rowCount], func(a, b geo.Point) int { return cmp.Compare(a.X, b.X) })
+	for start, end := 0, 1; start < count; start, end = end, end+1 {
+		for end < count && stations[end].Y-stations[start].Y < spacingM/2 {
+			end++
+		}
+		slices.SortFunc(stations[start:end], func(a, b geo.Point) int { return cmp.Compare(a.X, b.X) })
 	}
 	return stations
+}
+
+// placePairs is placeStations for stations in adjacent pairs. Their cells are larger, but their second copies need almost no airtime.
+// Of an odd count, the last station is alone.
+func placePairs(a *area.Area, samples []groundSample, count int) (stations []geo.Point) {
+	const directionCount = 8
+	for _, center := range placeStations(a, samples, (count+1)/2) {
+		partner := center // if the area has no room, which makes the stations too close
+		for index := 0; index < directionCount && partner == center; index++ {
+			sine, cosine := math.Sincos(2 * math.Pi * float64(index) / directionCount)
+			if point := center.Add(geo.Point{X: cosine, Y: sine}.Scale(pairSeparationM)); a.Contains(point) {
+				partner = point
+			}
+		}
+		stations = append(stations, center, partner)
+	}
+	return stations[:count]
 }
 
 // findClosestPair returns the distance between the two stations that are nearest to each other.

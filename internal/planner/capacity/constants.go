@@ -4,22 +4,22 @@ package capacity
 const (
 	// The mean demand that each resource sustains.
 	processorLimit = 0.9
-	accessLimit    = 0.8
-	meshLimit      = 0.55
+	accessLimit    = 0.68
+	meshLimit      = 0.58
 	// The mesh sustains half as much with meshHalvingCount drones, for their beacons and the delays of long paths.
-	meshHalvingCount = 190
+	meshHalvingCount = 160
 	// thirdRadioGain applies beyond the third radio's rate, because copies and messages then wait in separate queues.
-	thirdRadioGain = 1.8
+	thirdRadioGain = 1.55
 
 	// A link's goodput, with its collisions and retries, is the rate of an SNR that is lower by these factors.
-	accessMargin = 17
+	accessMargin = 13
 	meshMargin   = 5.3
 	// Below the slowest rate, the goodput falls with this power of the SNR.
 	weakLinkExponent = 1.33
 	// otherCellWeight applies to another cell's airtime, whose frames collide and do not take turns.
 	otherCellWeight = 2.1
 	// A message takes accessMessageS besides its bytes, and meshMessageBytes for each hop, with its receipts.
-	accessMessageS   = 0.0005
+	accessMessageS   = 0.00046
 	meshMessageBytes = 1700
 	// A drone overhears half of an upload whose signal is overhearingMargin weaker there than at the uploader's drone.
 	overhearingMargin = 3.5

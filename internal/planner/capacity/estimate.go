@@ -141,11 +141,11 @@ func (e *estimator) getMeshBytesPerS(distanceM float64) float64 {
 // addCell adds the scans of the cell at index, and the airtime of its copies and of its messages' hops at every drone that senses it.
 func (e *estimator) addCell(index int) {
 	c, station := &e.cells[index], e.Stations[index]
-	scanShare, hopM := c.jobsPerS*e.load.WorkS, 0.0
+	// The nearest drone may be the other of a pair, so the second nearest gives the length of a hop.
+	scanShare, hopM := c.jobsPerS*e.load.WorkS, station.Distance(e.Stations[c.neighbors[min(1, len(c.neighbors)-1)]])
 	c.demands[Processors] += scanShare * (1 - standbyShare)
 	for _, neighbor := range c.neighbors {
 		e.cells[neighbor].demands[Processors] += scanShare * standbyShare / float64(len(c.neighbors))
-		hopM += station.Distance(e.Stations[neighbor]) / float64(len(c.neighbors))
 	}
 	var distanceSum, rescuerCount float64
 	for other := range e.cells {
