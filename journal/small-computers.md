@@ -26,8 +26,13 @@ With five drones and 17 handhelds in field mode:
 | Before | 273 | 0.009 to 0.010 |
 | The loop parks in the Go scheduler, so the runtime's monitor thread sleeps too | 186 | |
 | A socket filter drops the beacons that the handheld ignores | 109 | 0.0045 |
+| The same program later, on two rescuers' handhelds in three runs | 89 to 105 | 0.0042 to 0.0057 |
+| The check for a suspend reads its clocks with raw system calls, which do not wake the monitor thread | 85 to 87 | 0.0046 to 0.0049 |
+| Interfaces are listed after a notice of the kernel, instead of every second | 64 to 69 | 0.0034 to 0.0045 |
 
-The target of 50 was missed. The loop still turns 41 times a second, half of them for the drones' beacons, and each turn wakes about 2.6 threads.
+The target of 50 was missed. The loop turns 39 times a second, half of them for the drones' beacons and most others for the idle tick of 50 ms, on which timers of every layer rely.
+Each turn now wakes one thread. The other 27 wake-ups follow two tasks that run once a second, the store's check of its files and the reading of `bulletins/`: while a goroutine is in a system call, the monitor thread wakes every 20 µs.
+The store's check was left as it is, because it finds damage. These radios have no nl80211. With it, a handheld also reads signal levels ten times a second, which was not measured.
 
 ## One message at a time
 

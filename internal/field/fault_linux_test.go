@@ -108,3 +108,28 @@ radio: {mesh_peers: [192.168.78.2:7447], access_interfaces: [absent0]}`))
 	}
 	waitForBody("/healthz", "network is unreachable")
 }
+
+func TestInterfaceFaultFollowsTheAddress(t *testing.T) {
+	if !isInOwnNetwork(t) {
+		return
+	}
+	directory, logs := t.TempDir(), &logBuffer{}
+	mission, err := identity.NewMission(identity.ListDevices(1, 1))
+	require.NoError(t, err)
+	require.NoError(t, mission.Save(filepath.Join(directory, "mission")))
+	config, err := LoadDroneConfig(writeFile(t, filepath.Join(directory, "drone.yaml"), "id: d0\nradio: {mesh_interfaces: [radio]}"))
+	require.NoError(t, err)
+	ctx, stop := context.WithCancel(t.Context())
+	stopped := make(chan error)
+	go func() { stopped <- RunDrone(ctx, config, monitor.NewLogger(logs, slog.LevelInfo)) }()
+	defer func() {
+		stop()
+		require.NoError(t, <-stopped)
+	}()
+	logs.waitForText(t, "node started")
+	for _, step := range [][2]string{{"delete", "fault began"}, {"add", "fault ended"}} {
+		output, err := exec.Command("ip", "address", step[0], "192.168.77.1/24", "dev", "radio").CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		logs.waitForText(t, step[1]+`","node":"d0","fault":"interface"`)
+	}
+}

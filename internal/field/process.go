@@ -168,9 +168,8 @@ func (p *process) addNode(node mesh.Node, environment *mesh.Environment) {
 // process: it is the fault faultName until poll succeeds.
 func (p *process) startPolling(faultName string, interval time.Duration, poll func() error) {
 	p.tasks.Go(func() {
-		ticker := time.NewTicker(interval)
-		defer ticker.Stop()
 		for hasFault := true; ; {
+			startTime := time.Now()
 			if err := poll(); p.ctx.Err() == nil && (err != nil || hasFault) { // a callback wakes the loop
 				hasFault = err != nil
 				p.loop.Post(func() { p.setFault(faultName, err) })
@@ -178,7 +177,7 @@ func (p *process) startPolling(faultName string, interval time.Duration, poll fu
 			select {
 			case <-p.ctx.Done():
 				return
-			case <-ticker.C:
+			case <-time.After(interval - time.Since(startTime)): // a ticker would also wake the process while poll blocks
 			}
 		}
 	})

@@ -64,7 +64,14 @@ func (p *process) openRadio(config RadioConfig, isDrone bool) error {
 		}
 	})
 	// An interface may get its address after this process has started, or lose it.
+	waitForChange, isCurrent := func() { <-p.ctx.Done() }, false
+	if len(config.ListAllInterfaces()) > 0 {
+		waitForChange = subscribeToInterfaceChanges(p.ctx)
+	}
 	p.startPolling("interface", interfacePollInterval, func() error {
+		if isCurrent {
+			waitForChange()
+		}
 		mesh, meshErr := listBroadcastAddresses(config.listInterfaces(radio.RoleMesh), config.Listen.Port())
 		access, accessErr := listBroadcastAddresses(config.listInterfaces(radio.RoleAccess), config.Listen.Port())
 		third, thirdErr := listBroadcastAddresses(config.listInterfaces(radio.RoleThird), config.Listen.Port())
@@ -72,7 +79,9 @@ func (p *process) openRadio(config RadioConfig, isDrone bool) error {
 		p.loop.Post(func() {
 			r.MeshBroadcast, r.AccessBroadcast, r.ThirdBroadcast, r.subnets = mesh, access, third, subnets
 		})
-		return errors.Join(meshErr, accessErr, thirdErr)
+		err := errors.Join(meshErr, accessErr, thirdErr)
+		isCurrent = err == nil
+		return err
 	})
 	p.startSurveys(&r.surveyor, config)
 	if config.WiFi != nil {

@@ -18,13 +18,15 @@ func pollOnProcessor(descriptors []unix.PollFd, timeout time.Duration) bool {
 }
 
 // readSuspendedTime returns the time that the system has spent suspended, which Go's monotonic clock omits.
-// The result is too low by the time between its two readings.
+// The result is too low by the time between its two readings. Its system calls are raw, because any other wakes the runtime's monitor thread.
 func readSuspendedTime() time.Duration {
-	var boot, monotonic unix.Timespec
-	if unix.ClockGettime(unix.CLOCK_BOOTTIME, &boot) != nil || unix.ClockGettime(unix.CLOCK_MONOTONIC, &monotonic) != nil {
-		return 0
+	var readings [2]unix.Timespec
+	for index, clock := range [...]uintptr{unix.CLOCK_BOOTTIME, unix.CLOCK_MONOTONIC} {
+		if _, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, clock, uintptr(unsafe.Pointer(&readings[index])), 0); errno != 0 {
+			return 0
+		}
 	}
-	return time.Duration(boot.Nano() - monotonic.Nano())
+	return time.Duration(readings[0].Nano() - readings[1].Nano())
 }
 
 // syncData skips the modification time, which would cost a file system journal commit.
