@@ -38,6 +38,10 @@ class Exchange:
     def record_lag(self, lag_s: float) -> None:
         self.lag_s = lag_s
 
+    def is_interrupted(self) -> bool:
+        """Tells whether the handheld was down, or was stopping."""
+        return self.status == 0 or self.status == 503 and "is stopping" in self.body.get("detail", "")
+
     def get_duration_s(self) -> float:
         return self.answered_s - self.sent_s
 

@@ -20,7 +20,7 @@ FAULT_DURATION_S, RETRY_DELAY_S = 45, 0.2
 
 
 def repeat_until_answered(trial: Trial, key: str, send_request: collections.abc.Callable[[], Exchange]) -> Exchange:
-    while not (exchange := send_request()).status:
+    while (exchange := send_request()).is_interrupted():
         trial.faults.interrupted_keys.add(key)
         time.sleep(RETRY_DELAY_S)
     return exchange

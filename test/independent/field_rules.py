@@ -77,7 +77,7 @@ def check_answers(evidence: Evidence, group: list[Exchange], faults: Faults) -> 
     """Returns the exchanges of one idempotency key that name a job or a message."""
     for exchange in group:
         is_expected = exchange.status in (200, 202, 429) or bool(faults.revoked) and exchange.status in (403, 410)
-        is_expected = is_expected or exchange.status == 0 and exchange.key in faults.interrupted_keys
+        is_expected = is_expected or exchange.key in faults.interrupted_keys and exchange.is_interrupted()
         is_expected = is_expected or exchange.status == 507 and exchange.node in faults.full
         is_expected = is_expected or exchange.status == 404 and exchange.node not in faults.rolled_back and faults.has_lost_disk(group[0], exchange)
         evidence.require("api-answer", is_expected, "%s of %s got %d: %s", exchange.path, exchange.node, exchange.status, exchange.body)
