@@ -46,8 +46,9 @@ func (f *folder) isNamedBy(id message.ID, decision *event.Record) bool {
 	return slices.Contains(f.decisions[id], decision)
 }
 
-// selectDeciding returns the winner of one of roots, or nil. An open action beats a closure. One that no other has
-// replaced for any root comes next, then one with an assignee, so that no assignee works on what a post shows as unassigned.
+// selectDeciding returns the winner of one of roots, or nil. Handhelds with different roots may group them differently, so
+// whether a rescuer is assigned must not depend on the group: an assignment beats any other open action, which beats a
+// closure. Among assignments, a rescuer's own comes first, and then one that no action has replaced for any root.
 func (f *folder) selectDeciding(roots []*event.Record) (deciding *event.Record) {
 	var winners, replaced []*event.Record
 	for _, root := range roots {
@@ -62,7 +63,9 @@ func (f *folder) selectDeciding(roots []*event.Record) (deciding *event.Record) 
 		}
 	}
 	getRank := func(action *event.Record) int {
-		return -slices.Index([]bool{!isClosure(action) && !slices.Contains(replaced, action) && action.Assignee != "", !isClosure(action), true}, true)
+		isAssignment := !isClosure(action) && action.Assignee != ""
+		isOwn := isAssignment && !f.Roster.GetContact(f.Self).IsCommandPost && event.Intersects(f.Membership.Present, event.ParseScope(action.AssigneeAddress))
+		return -slices.Index([]bool{isOwn, isAssignment && !slices.Contains(replaced, action), isAssignment, !isClosure(action), true}, true)
 	}
 	for _, winner := range winners {
 		if deciding == nil || cmp.Or(cmp.Compare(getRank(winner), getRank(deciding)), event.Compare(&winner.Event, &deciding.Event)) > 0 {

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"iter"
 	"maps"
 	"math/rand/v2"
 	"regexp"
@@ -308,8 +309,8 @@ func (h *history) damageOwnMayday(sender *commandPost, includesIncidents bool) {
 			sender.applyChange(func() { isWritten = sender.writeErr == nil })
 			if includesIncidents && isWritten {
 				connected := h.radio.Swap(nil)
-				time.Sleep(2 * time.Second) // ends the repairs and the writes
-				wasOpen := isShownOpen()
+				time.Sleep(2 * time.Second)                              // ends the repairs and the writes
+				wasOpen := isShownOpen() && !isClosedAt(sender, sent.id) // a closed mayday can share the incident of an open one
 				h.damageIncidents(sender, key)
 				require.True(h.t, !wasOpen || isShownOpen(), "%s hides the damaged mayday %s", sender.self, sent.id)
 				h.radio.Store(connected)
@@ -320,6 +321,23 @@ func (h *history) damageOwnMayday(sender *commandPost, includesIncidents bool) {
 			return
 		}
 	}
+}
+
+// isClosedAt reports whether the highest action of p that names the root id is a closure.
+func isClosedAt(p *commandPost, id message.ID) bool {
+	records, err := p.ReadEvents(p.t.Context(), []message.ID{id})
+	require.NoError(p.t, err)
+	return isClosedBy(slices.Values(records), id)
+}
+
+func isClosedBy(records iter.Seq[*event.Record], id message.ID) bool {
+	var winner *event.Record
+	for action := range records {
+		if action.Kind == event.KindAction && slices.Contains(action.Names, id) && (winner == nil || event.Compare(&action.Event, &winner.Event) > 0) {
+			winner = action
+		}
+	}
+	return winner != nil && winner.Status == client.ResponseClosed
 }
 
 // changeRoster lets some handhelds keep their roster.
@@ -823,15 +841,7 @@ func (o *oracle) checkMaydays() {
 // cancellation or a closure ends it, and that an open one has no text or position from before it.
 func (o *oracle) checkShownMaydays(p *commandPost) {
 	held, records := o.held[p.self], slices.Concat(listAllIncidents(p, ""), listAllIncidents(p, "Ana"))
-	isClosed := func(id message.ID) bool {
-		var winner *event.Record
-		for _, action := range held {
-			if action.Kind == event.KindAction && slices.Contains(action.Names, id) && (winner == nil || event.Compare(&action.Event, &winner.Event) > 0) {
-				winner = action
-			}
-		}
-		return winner != nil && winner.Status == client.ResponseClosed
-	}
+	isClosed := func(id message.ID) bool { return isClosedBy(maps.Values(held), id) }
 	for _, mayday := range o.roots {
 		if !mayday.isMayday || held[mayday.id] == nil || !o.isAnyMember(p.self, o.addresses[mayday.id], false) {
 			continue

@@ -180,3 +180,33 @@ func TestNewTeamMemberReadsAMaydayThatItsPhoneWasAssignedBeforeItHeardOfTheMove(
 		require.True(m.t, listOpenMessages(member)[id])
 	})
 }
+
+// An assignment names two sightings, and a post that knows only the first replaces it. The second is an incident of
+// its own on any handheld that groups them differently, so the assignment must hold wherever they are merged too.
+func TestAssignmentHoldsWhileItDecidesOneRoot(t *testing.T) {
+	for _, otherAssignee := range []string{"", "h2"} {
+		t.Run("other assignee "+otherAssignee, func(t *testing.T) {
+			runMission(t, func(m *mission) {
+				post, other, assignee := m.nodes[0], m.nodes[firstPost], m.nodes[3]
+				ids := []string{m.send(m.nodes[1], "", newFinding("a", "", 0, 0.9), allHands)}
+				m.deliverAll()
+				ids = append(ids, m.send(m.nodes[1], "", newFinding("b", "", 1, 0.9), allHands))
+				m.deliverAll(other)
+				m.respond(post, ids[0], client.ResponseAssigned, "h3")
+				m.deliverAll(other)
+				m.respond(other, ids[0], client.ResponseClosed, "")
+				if m.respond(other, ids[0], client.ResponseAcknowledged, ""); otherAssignee != "" {
+					m.respond(other, ids[0], client.ResponseAssigned, otherAssignee)
+				}
+				m.deliverAll()
+				require.Len(m.t, listAssignments(assignee), 1)
+				require.Len(m.t, post.listIncidents("status=assigned"), len(post.listIncidents("")), "no assignee works on what the post shows as unassigned")
+				for _, record := range post.listIncidents("") {
+					m.respond(post, record.ID, client.ResponseClosed, "")
+				}
+				m.deliverAll()
+				m.requireNothingOpen(m.listNodes()...)
+			})
+		})
+	}
+}
