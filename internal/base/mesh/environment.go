@@ -42,6 +42,10 @@ type Environment struct {
 	Unreadable Counters
 	// JobShedShare is the share of job offers that this drone asks handhelds not to send, because it would refuse them.
 	JobShedShare float64
+	// Deferral is the delay to add to work that an overdue answer causes, such as a backup delivery, a query or a further copy. It is 0
+	// unless the ordinary messages of this drone, or of this handheld's drone, meet congestion on a shared channel. The answer is then
+	// probably in a queue, and the work of all waiting items would keep the queues full. See journal/congestion-deferral.md.
+	Deferral time.Duration
 
 	wakeTime time.Duration
 	retries  retryBucket

@@ -90,6 +90,11 @@ type Link struct {
 	// BusyShare is the part of the recent time in which this node has sensed a carrier on the channel of ClassMessage.
 	// It is 0 without a survey, and on a radio that bulk data may fill. On an access link it leaves out a share for uploads.
 	BusyShare float64
+	// NarrowBusyShare is the part of the recent time in which this drone has sensed a carrier on a mesh channel of 20 MHz, whichever
+	// radio the link takes. It is 0 on any other mesh, and on an access link.
+	NarrowBusyShare float64
+	// ReachableDroneCount is the number of drones that a neighboring drone reaches, with itself.
+	ReachableDroneCount int
 	// Timeout bounds the time from sending a ClassUrgent datagram to the neighbor's immediate answer,
 	// with retransmissions and either end's usual processor delay. Add QueueDelay for other classes.
 	Timeout time.Duration

@@ -7,6 +7,9 @@ const (
 	maxQueueWait, holdShare = 60 * time.Millisecond, 0.3
 	// A shared channel is from maxBusyShare on, and its load is 0 below minBusyShare. A few small datagrams for each link already keep it that busy.
 	minBusyShare, maxBusyShare = 0.46, 0.66
+	// A mesh of 20 MHz collapses at a smaller share, which omits its reservations and hidden senders. The share counts up to
+	// narrowBusyExcess more, as the swarm grows to narrowDroneCount drones. See journal/narrow-mesh.md.
+	narrowBusyExcess, narrowDroneCount = 0.5, 48
 	// pathLoadScale fits a load of up to 4 into one byte.
 	pathLoadScale = 64
 )
@@ -14,7 +17,11 @@ const (
 // GetLoad returns a measure of the congestion that ClassMessage meets on the link. It exceeds 1 if more traffic would only lengthen
 // a queue, or would collide and lower the rates of a shared channel. See journal/flow-control.md.
 func (l *Link) GetLoad() float64 {
-	return max(GetWaitLoad(l.QueueDelay-l.Hold, l.Hold), (l.BusyShare-minBusyShare)/(maxBusyShare-minBusyShare))
+	busyShare := l.BusyShare
+	if l.NarrowBusyShare > 0 {
+		busyShare *= 1 + narrowBusyExcess*min(float64(l.ReachableDroneCount)/narrowDroneCount, 1)
+	}
+	return max(GetWaitLoad(l.QueueDelay-l.Hold, l.Hold), (busyShare-minBusyShare)/(maxBusyShare-minBusyShare))
 }
 
 // GetWaitLoad returns the load of a link whose datagrams wait for wait beyond hold.

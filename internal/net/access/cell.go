@@ -116,6 +116,8 @@ type Radio struct {
 	IsMonitoring bool
 	// HasDronePaths lets a drone also reach other drones over this radio.
 	HasDronePaths bool
+	// HasNarrowMesh makes those paths longer, because a mesh of 20 MHz carries less than the access channels.
+	HasNarrowMesh bool
 
 	rateCount uint8 // see Roamer.LimitRates
 }

@@ -11,6 +11,8 @@ const (
 	minPathSNRDB = 16
 	// maxPathM bounds the coverage class, which lengthens every back-off.
 	maxPathM = 1200
+	// These apply instead beside a narrow mesh. See journal/narrow-mesh.md.
+	minNarrowPathSNRDB, maxNarrowPathM = 9, 2300
 	// droneGainDB is by how much a drone's antenna exceeds a handheld's.
 	droneGainDB = 3
 )
@@ -26,6 +28,9 @@ func (s *Server) HasPathTo(cell *Cell) bool {
 		return false
 	}
 	distanceM := s.getDistance(cell, s.environment.Clock.Now())
+	if s.radio.HasNarrowMesh {
+		return distanceM < maxNarrowPathM && s.predictPathSNR(distanceM) >= minNarrowPathSNRDB
+	}
 	return distanceM < maxPathM && s.predictPathSNR(distanceM) >= minPathSNRDB
 }
 

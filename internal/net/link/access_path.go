@@ -20,7 +20,7 @@ func (l *localNode) isThirdOnAccess() bool { return l.thirdBroadcast == radio.Br
 // getAccessPathBonusDB returns by how much a link may be weaker on the access radio than on a third radio.
 func (l *localNode) getAccessPathBonusDB(busyExcess float64) float64 {
 	// A mesh of 20 MHz has 10 dB less power, and collapses sooner than an access channel.
-	const narrowMeshBonusDB = 14
+	const narrowMeshBonusDB = 26
 	// An access channel that is busier than the mesh is the limit of its uploads, so even the strongest links leave it.
 	const decibelsPerBusyExcess = 60
 	if !l.isThirdOnAccess() {

@@ -130,7 +130,10 @@ func (b *burstTransport) describeLink(_ time.Duration, description *mesh.Link) {
 	description.HasBulkRadio = b.selectBulkLane().isThird()
 	description.RadioBytesPerSecond = rate // a channel carries one link at a time
 	if b.radio.isNarrowMesh() {
-		description.BusyShare *= narrowBusyFactor
+		description.NarrowBusyShare = b.radio.contention.busyShare
+		if !description.HasBulkRadio {
+			description.GrantedBytesPerSecond = rate * max(1-narrowBulkFactor*b.radio.contention.otherShare, minFreeShare)
+		}
 	}
 	description.RoundTrip, description.QueueDelay, description.Hold = b.getMeanDelay(laneVoice), hold+wait, hold
 	description.Timeout = timeoutAttemptCount*b.getLaneTimeout(laneVoice) + b.getUrgentAckDelay(laneVoice) + hold + 2*b.getSpike()

@@ -54,9 +54,9 @@ var holdPolicies = [interfaceCount]holdPolicy{
 	},
 }
 
-// narrowBusyFactor raises the busy share that a narrow mesh reports to the flow control of messages. Such a channel collapses
-// without a queue, at a share that is healthy on a wide one. See journal/narrow-mesh.md.
-const narrowBusyFactor = 1.25
+// narrowBulkFactor multiplies the share of a narrow mesh that other nodes take from bulk. The survey omits their reservations.
+// See journal/narrow-mesh.md.
+const narrowBulkFactor = 1.5
 
 func (r *radioInterface) isNarrowMesh() bool {
 	return r.kind == InterfaceMesh && r.local.widthsMHz[radio.RoleMesh] == baseWidthMHz

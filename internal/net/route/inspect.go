@@ -8,7 +8,7 @@ import (
 
 func (n *neighbor) describeLink(now time.Duration) mesh.Link {
 	description := n.link.Describe(now)
-	description.Position, description.Status = n.motion.Position, n.status
+	description.Position, description.Status, description.ReachableDroneCount = n.motion.Position, n.status, n.reachableCount
 	return description
 }
 

@@ -72,6 +72,8 @@ type MeshRadio interface {
 type MeshSurroundings struct {
 	// HeardCount is the number of drones whose beacons arrive, all of which contend for the channel.
 	HeardCount int
+	// BusyShare is the part of the recent time in which the busiest channel between drones was in use.
+	BusyShare float64
 	// The longest distance and the weakest signal of the drones that the radio may have to address.
 	MaxRangeMetres, MinSignalDBm float64
 	// MaxSignalDBm is the signal of the nearest drone, which gets most second copies.
@@ -276,7 +278,7 @@ func (t *topology) reviewLinks(now time.Duration, hasAllRoutes bool) {
 }
 
 func (t *topology) adaptRadio(now time.Duration) {
-	surroundings := MeshSurroundings{MaxSignalDBm: t.ranking[0].signalDBm}
+	surroundings := MeshSurroundings{MaxSignalDBm: t.ranking[0].signalDBm, BusyShare: t.neighbors.layer.GetMeshBusyShare()}
 	for _, h := range t.ranking {
 		if now-h.heardTime < rangeLifetime {
 			surroundings.HeardCount++

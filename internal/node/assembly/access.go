@@ -29,6 +29,12 @@ func newAccessRadio(self mesh.NodeID, devices []radio.Device, tuning WiFiTuning)
 	if hasDronePaths { // the other drone answers no RTS while it hears an upload that this one does not
 		overrides.RTSThresholdBytes = cmp.Or(overrides.RTSThresholdBytes, thirdRTSThresholdBytes)
 	}
+	hasNarrowMesh := hasDronePaths && slices.ContainsFunc(devices, func(device radio.Device) bool {
+		return device.GetRole() == radio.RoleMesh && cmp.Or(tuning.Mesh.WidthMHz, device.ListChannels()[0].MaxWidthMHz) == narrowWidthMHz
+	})
+	if hasNarrowMesh { // the long paths to other drones lose half of their frames at the faster rates
+		overrides.RateMask = cmp.Or(overrides.RateMask, crowdedRateMask)
+	}
 	if self.IsHandheld() {
 		key, overrides = "handheld", tuning.Handheld
 		overrides.Channel = cmp.Or(overrides.Channel, tuning.Access.Channel)
@@ -38,7 +44,7 @@ func newAccessRadio(self mesh.NodeID, devices []radio.Device, tuning WiFiTuning)
 	accessRadio := &access.Radio{
 		Device: devices[index], Channels: devices[index].ListChannels(), GetSettings: overrides.getAccessSettings,
 		IsMonitoring:  self.IsDrone() && !tuning.DisableOverhearing,
-		HasDronePaths: hasDronePaths,
+		HasDronePaths: hasDronePaths, HasNarrowMesh: hasNarrowMesh,
 	}
 	if overrides.Channel != 0 {
 		accessRadio.Channels = slices.DeleteFunc(accessRadio.Channels, func(channel radio.ChannelInfo) bool { return channel.Number != overrides.Channel })

@@ -15,8 +15,12 @@ const (
 	minCoverageClass = 5
 	// rangeMarginMetres covers the drift of a drone between two of its beacons.
 	rangeMarginMetres = 200
+	narrowWidthMHz    = 20
 	// RTS and CTS precede the frames above these lengths. The narrow channel has less power, so more of its senders are hidden.
-	wideRTSThresholdBytes, narrowRTSThresholdBytes = 3000, 200
+	wideRTSThresholdBytes, narrowRTSThresholdBytes, fullRTSThresholdBytes = 3000, 1000, 200
+	// A narrow channel is full from fullBusyShare. Its windows then double, and again with each further busyShareStep, because retries
+	// would otherwise keep it full. Those of urgent frames double once. See journal/narrow-mesh.md.
+	fullBusyShare, busyShareStep, maxDoublingCount = 0.36, 0.05, 4
 	// The window of batches has at least slotsPerDrone slots for each drone that is heard, within these bounds.
 	slotsPerDrone, minBatchSlots, maxBatchSlots = 4, 32, 256
 	// The slowest rate, whose frames silence the most drones for the longest time, is used only below slowRateDBm.
@@ -27,6 +31,8 @@ const (
 	// weakLinksRateMask applies instead beside a third radio, which takes the strong links. The weak ones need wider windows too.
 	// See journal/two-channels.md.
 	weakLinksRateMask = 0b111
+	// narrowRateMask applies on a narrow channel from narrowCrowdedCount drones. Rate control would answer collisions with the slowest rate.
+	narrowCrowdedCount, narrowRateMask = 16, 0b1110
 )
 
 // meshRadio implements route.MeshRadio.
@@ -73,10 +79,14 @@ func (r *meshRadio) getSettings(surroundings route.MeshSurroundings) radio.Setti
 		Channel: cmp.Or(t.Channel, r.channel.Number), WidthMHz: cmp.Or(t.WidthMHz, r.channel.MaxWidthMHz), PowerDBm: cmp.Or(t.PowerDBm, r.channel.MaxPowerDBm),
 		RTSThresholdBytes: cmp.Or(t.RTSThresholdBytes, wideRTSThresholdBytes), MinSignalDBm: t.MinSignalDBm,
 	}
-	isNarrow := settings.WidthMHz == 20
+	isNarrow := settings.WidthMHz == narrowWidthMHz
 	settings.Windows = getMeshWindows(surroundings.HeardCount, isNarrow)
 	if isNarrow {
 		settings.RTSThresholdBytes = cmp.Or(t.RTSThresholdBytes, narrowRTSThresholdBytes)
+		if excess := surroundings.BusyShare - fullBusyShare; excess >= 0 {
+			settings.RTSThresholdBytes = cmp.Or(t.RTSThresholdBytes, fullRTSThresholdBytes)
+			doubleWindows(&settings.Windows, min(1+int(excess/busyShareStep), maxDoublingCount))
+		}
 	}
 	neededClass := math.Ceil((surroundings.MaxRangeMetres + rangeMarginMetres) / radio.CoverageClassM)
 	settings.CoverageClass = max(cmp.Or(t.CoverageClass, minCoverageClass), uint8(min(neededClass, math.MaxUint8)))
@@ -92,6 +102,9 @@ func (r *meshRadio) getSettings(surroundings route.MeshSurroundings) radio.Setti
 			settings.Windows[radio.CategoryBackground] = radio.ContentionWindow{Min: 127, Max: 255}
 		}
 	}
+	if isNarrow && surroundings.HeardCount >= narrowCrowdedCount {
+		mask = narrowRateMask
+	}
 	settings.RateMask = cmp.Or(t.RateMask, mask)
 	if t.MinWindowSlots != 0 {
 		settings.Windows[radio.CategoryBestEffort] = radio.ContentionWindow{Min: t.MinWindowSlots, Max: max(t.MinWindowSlots, maxWindowSlots)}
@@ -105,12 +118,23 @@ func getMeshWindows(heardCount int, isNarrow bool) [radio.CategoryCount]radio.Co
 	getWindow := func(minSlots, maxSlots uint16) radio.ContentionWindow {
 		return radio.ContentionWindow{Min: max(minSlots, 16) - 1, Max: max(maxSlots, 64) - 1}
 	}
-	voice, video, batch := getWindow(slots/32, slots/8), getWindow(slots/8, slots), getWindow(slots, 4*slots)
+	voice, video, batch, bulk := getWindow(slots/32, slots/8), getWindow(slots/8, slots), getWindow(slots, 4*slots), getWindow(slots/8, slots/2)
 	if isNarrow { // most failures are there due to a hidden sender, and a doubled window only starves the drones in the middle
-		voice, video, batch = getWindow(slots/16, slots/4), getWindow(slots/2, slots), getWindow(slots, slots)
+		voice, video, batch, bulk = getWindow(slots/16, slots/4), getWindow(slots/2, slots), getWindow(slots, slots), getWindow(slots/2, slots/2)
 	}
 	return [...]radio.ContentionWindow{
 		radio.CategoryVoice: voice, radio.CategoryVideo: video,
-		radio.CategoryBestEffort: batch, radio.CategoryBackground: getWindow(slots/8, slots/2),
+		radio.CategoryBestEffort: batch, radio.CategoryBackground: bulk,
+	}
+}
+
+// doubleWindows doubles each of windows doublingCount times, and those of urgent frames once.
+func doubleWindows(windows *[radio.CategoryCount]radio.ContentionWindow, doublingCount int) {
+	for category, window := range windows {
+		shift := doublingCount
+		if category == int(radio.CategoryVoice) || category == int(radio.CategoryVideo) {
+			shift = 1
+		}
+		windows[category] = radio.ContentionWindow{Min: (window.Min+1)<<shift - 1, Max: (window.Max+1)<<shift - 1}
 	}
 }

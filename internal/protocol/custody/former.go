@@ -77,7 +77,7 @@ func (r *repairer) searchOtherSets(now time.Duration) {
 	if reachableCount > s.reachableCount {
 		s.interval = time.Duration(r.config.Environment.Random.Int64N(int64(minSearchInterval)))
 	}
-	if s.reachableCount = reachableCount; now < s.searchedAt+s.interval {
+	if s.reachableCount = reachableCount; now < s.searchedAt+s.interval+r.config.Environment.Deferral {
 		return
 	}
 	s.searchedAt, s.interval = now, min(max(2*s.interval, minSearchInterval), maxSearchInterval)

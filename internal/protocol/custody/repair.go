@@ -318,6 +318,9 @@ func (r *repairer) queryHolder(c *Copy, h *holder, now time.Duration) {
 		}
 	}
 	h.queryAt = now + max(min((now-h.awaitedAt)/2, queryMaxInterval), r.getConfirmationDelay(c, h))
+	if class != mesh.ClassRepair && (c.IsConfirmed() || c.isDormant) { // two other drones have the item
+		h.queryAt = max(h.queryAt, now+min(now-h.awaitedAt, r.config.Environment.Deferral))
+	}
 	if c.isSurplus() && h.isConfirmed {
 		h.queryAt = max(h.queryAt, now+min(now-h.awaitedAt, roundTimeout/2)) // the primary reports when it is ready to vouch
 	}

@@ -31,7 +31,7 @@ func (t *copyTable) getVerifyInterval(c *Copy, now time.Duration) time.Duration 
 // reviewCopies is the slow pass over the confirmed copies. It finds those that need a distant holder, and verifies the others.
 func (r *repairer) reviewCopies(now time.Duration) {
 	r.survey.removeExpired(now)
-	queryCount := 0
+	queryCount, dueBy := 0, now-r.config.Environment.Deferral
 	for id, c := range r.copies.All() {
 		if !c.IsConfirmed() {
 			continue
@@ -43,11 +43,11 @@ func (r *repairer) reviewCopies(now time.Duration) {
 			r.unsettled.Set(id, c)
 			continue
 		}
-		if queryCount < maxVerifiedCount && now >= c.formerQueryAt {
+		if queryCount < maxVerifiedCount && dueBy >= c.formerQueryAt {
 			queryCount += r.notifyFormerHolders(c, flagQuery)
 		}
 		for _, h := range c.holders {
-			if queryCount < maxVerifiedCount && now >= h.queryAt {
+			if queryCount < maxVerifiedCount && dueBy >= h.queryAt {
 				h.queryAt = now + r.getVerifyInterval(c, now)
 				c.closeIncoming()
 				r.sendState(h.ID, c.getDistantClass(), c, flagQuery)

@@ -43,7 +43,7 @@ func (t *copyTable) updateWaiting(c *Copy, now time.Duration) {
 	case c.isWaiting || age < minWaitTime/2 || !c.IsPrimary() || t.config.Tuning.DisableDistantHolder:
 	case t.hasAbsentDestination(c):
 		c.isWaiting = true
-	case age > times.getOverdueAge() && age > min(2*mesh.LongPathDelayCount*t.getHeldDelay(), maxWaitTime):
+	case age-t.config.Environment.Deferral > max(times.getOverdueAge(), min(2*mesh.LongPathDelayCount*t.getHeldDelay(), maxWaitTime)):
 		c.isWaiting = true
 		times.addSample(mesh.Never)
 	}

@@ -47,6 +47,7 @@ type load struct {
 	mesh, access   radioLoad
 	freeBytes      int    // free space in custody
 	kindsDigest    uint64 // see addKindList
+	flags          byte   // only encoded; mesh.Link.HasStatusFlag reads them
 }
 
 // radioLoad is the bulk traffic of one of a drone's radios.
@@ -97,26 +98,27 @@ func encodeDuration(duration time.Duration) byte {
 }
 
 func (l *load) encode() []byte {
-	buffer := make(wire.Buffer, 0, mesh.MaxStatusBytes)
+	buffer := make(wire.Buffer, 0, mesh.MaxStatusBytes).Byte(l.flags | byte(min(l.uploadCount, math.MaxUint8>>mesh.StatusFlagCount))<<mesh.StatusFlagCount)
 	for _, duration := range l.getDurations() {
 		buffer = buffer.Byte(encodeDuration(*duration))
 	}
 	for _, share := range []float64{l.shedShare, l.utilization, l.mesh.utilization, l.access.utilization} {
 		buffer = buffer.Byte(byte(share * 100))
 	}
-	buffer = buffer.Byte(byte(min(l.uploadCount, math.MaxUint8))).Byte(byte(10 * l.uploadPressure)).Byte(byte(math.Round(l.throttle / maxThrottle * math.MaxUint8)))
+	buffer = buffer.Byte(byte(10 * l.uploadPressure)).Byte(byte(math.Round(l.throttle / maxThrottle * math.MaxUint8)))
 	return buffer.Byte(byte(l.coreCount)).Byte(encodeDuration(scaleDuration(time.Millisecond, l.stretch))).Size((min(l.freeBytes, MaxInputBytes+1<<20) + 1<<18 - 1) >> 18).Fixed64(l.kindsDigest)
 }
 
 func decodeLoad(status []byte) (l load, isValid bool) {
 	reader := wire.NewReader(status)
+	l.uploadCount = int(reader.Byte() >> mesh.StatusFlagCount)
 	for _, duration := range l.getDurations() {
 		*duration = durationCodes[reader.Byte()]
 	}
 	for _, share := range []*float64{&l.shedShare, &l.utilization, &l.mesh.utilization, &l.access.utilization} {
 		*share = min(1, float64(reader.Byte())/100)
 	}
-	l.uploadCount, l.uploadPressure = int(reader.Byte()), float64(reader.Byte())/10
+	l.uploadPressure = float64(reader.Byte()) / 10
 	l.throttle = float64(reader.Byte()) / math.MaxUint8 * maxThrottle
 	l.coreCount = int(reader.Byte())
 	l.stretch = max(1, float64(durationCodes[reader.Byte()])/float64(time.Millisecond))

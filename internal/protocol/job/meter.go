@@ -127,6 +127,8 @@ type loadMeter struct {
 	busyCoreCount        int // at sampledAt, of executions with a complete input
 	uploadPressure       float64
 	throttle             throttle
+	narrow               narrowLimit
+	hasWaitingStart      bool // for longer than minReportedStartWait
 }
 
 // publishLoad updates the averages with the processor time doneWork, and replaces the drone's status.
@@ -159,6 +161,7 @@ func (m *loadMeter) publishLoad(now, doneWork time.Duration) {
 	m.uploadPressure = min(max(m.uploadPressure*decay, float64(uploadCount)/2-1), math.MaxUint8/10.0) // both drones of a job count it
 	m.uploadRate.addReading(now, m.config.Transfers.HandheldBytes, m.listSenders())
 	m.throttle.advance(now-m.sampledAt, throttleSum/float64(1+len(m.network.GetDroneLinks())), max(m.mesh.utilization, m.access.utilization))
+	m.narrow.updateInterval(m.environment, m.network.GetDroneLinks())
 	m.offers.decayCounts(now - m.sampledAt)
 	m.publishAt, m.sampledAt = now+loadInterval, now
 	if len(m.queue) == 0 {
@@ -166,6 +169,12 @@ func (m *loadMeter) publishLoad(now, doneWork time.Duration) {
 	}
 	own := m.measureLoad(now)
 	m.stretch.speed, m.stretch.bestSpeed = own.speed, min(own.speed, cmp.Or(m.stretch.bestSpeed, own.speed))
+	if m.environment.Deferral > 0 {
+		own.flags |= mesh.StatusIsCongested
+	}
+	if m.hasWaitingStart {
+		own.flags |= mesh.StatusHasWaitingJobs
+	}
 	m.network.SetStatus(own.encode())
 	m.environment.JobShedShare = own.shedShare
 	m.requestKindLists(now)

@@ -78,10 +78,12 @@ func (w *Worker) serveStarts(now time.Duration) {
 		}
 		return false
 	})
-	if first == nil || now < w.bidder.throttle.getGrantTime(w.network) || !w.transfers.TakeTurn(first.id.Requester.ID, first.getDueTime()) {
+	w.bidder.hasWaitingStart = len(w.starts) > 0 && now-w.starts[0].receivedAt > minReportedStartWait
+	if first == nil || now < max(w.bidder.throttle.getGrantTime(w.network), w.bidder.narrow.getGrantTime(w.bidder.throttle.grantedAt)) || !w.transfers.TakeTurn(first.id.Requester.ID, first.getDueTime()) {
 		return
 	}
 	w.starts = slices.DeleteFunc(w.starts, func(s *start) bool { return s == first })
+	w.bidder.narrow.drawFactor(w.environment)
 	first.remaining, first.uploadWithin = first.remaining-(now-first.receivedAt), first.uploadWithin-(now-first.receivedAt)
 	w.admitJob(first)
 }

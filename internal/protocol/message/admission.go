@@ -54,7 +54,7 @@ func (c *Custodian) queueSubmission(s *pendingSubmission) {
 	switch earlier := q.waiting[s.item.ID]; {
 	case earlier != nil:
 		c.reportWait(earlier)
-	case c.findPostponed(s.item.ID) != nil && c.isMeshCongested():
+	case c.findPostponed(s.item.ID) != nil && c.arePathsCongested():
 		c.sendWait(s.envelope.id)
 	case c.held[s.envelope.id] != nil:
 		c.acceptSubmission(s)
@@ -198,7 +198,6 @@ func (c *Custodian) endAdmission(id ID) {
 // reviewFlow adapts the window, and looks after the admitted and the waiting submissions.
 func (c *Custodian) reviewFlow() {
 	q, now := &c.queue, c.Clock.Now()
-	c.sampleMeshLoad()
 	c.reviewAdmitted(now)
 	if c.flow.adaptLimit(now, len(q.waiting) > 0) {
 		c.Counters["message_flow_decreases"]++
@@ -224,7 +223,7 @@ func (c *Custodian) reviewAdmitted(now time.Duration) {
 			c.recordOverdue(admitted)
 		}
 		isAbsent := !h.hasReachableRecipient() && (h.isConfirmed() || h.postponed != nil)
-		if isAbsent || age > maxReportedWait || admitted.isOverdue && !c.isMeshCongested() {
+		if isAbsent || age > maxReportedWait || admitted.isOverdue && !c.arePathsCongested() {
 			if c.endAdmission(id); h.postponed != nil {
 				h.createCopy()
 			}
@@ -239,7 +238,7 @@ func (c *Custodian) recordOverdue(admitted *admission) {
 	if known := c.queue.recipients.Get(admitted.recipient); admitted.isInWindow && !known.isOverdue {
 		known.isOverdue = true
 		c.Counters["message_flow_timeouts"]++
-		c.recordPathLoad(overdueLoad, false)
+		c.flow.recordPathLoad(c.Clock.Now(), overdueLoad, false)
 	}
 }
 

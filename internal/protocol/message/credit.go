@@ -133,7 +133,7 @@ func (c *Custodian) hasRecipientCredit(s *pendingSubmission) bool {
 // handleFeedback takes that of a receipt. A credit lapses with the receipts, so that the messages to a recipient that has left get stored.
 func (c *Custodian) handleFeedback(recipient mesh.NodeID, received deliveryFeedback) {
 	_, isLinked := c.network.GetLink(recipient)
-	c.recordPathLoad(received.pathLoad, isLinked)
+	c.flow.recordPathLoad(c.Clock.Now(), received.pathLoad, isLinked)
 	if known := c.queue.recipients.Get(recipient); known != nil {
 		known.isOverdue = false
 		known.credit, known.expiresAt = received.credit, c.Clock.Now()+max(c.getTimeout(), time.Second)

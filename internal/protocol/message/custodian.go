@@ -83,6 +83,7 @@ func (c *Custodian) Tick() {
 	if c.pollRevocations() {
 		c.dispatcher.abandonRevoked()
 	}
+	c.reviewCongestion()
 	c.timers.Tick()
 	c.loader.poll.sampleMotion()
 	c.marks.rewriteAfterFault(c.marks.store.GetFault())

@@ -22,6 +22,8 @@ const (
 	// announcedPerStream is how many of the first messages of a stream are announced.
 	announcedPerStream = maxArrivalsPerSender * 7 / 8
 	maxRetryInterval   = 5 * time.Second
+	// deferralCheckInterval is how soon a deferred task follows the end of a congestion.
+	deferralCheckInterval = time.Second
 )
 
 // dispatcher is a holder's side of delivery. It pushes a small new message once. Everything else, which is
@@ -137,10 +139,12 @@ func (t *destination) serveTasks() {
 func (t *destination) serveStream(stream, due []*task) []*task {
 	now, isSilent := t.Clock.Now(), t.isSilent()
 	stream[0].extendTimeout()
-	isRetry := stream[0].attemptCount > 0 && stream[0].dueAt <= now
+	isRetry := stream[0].attemptCount > 0 && stream[0].dueAt <= now && !stream[0].isDeferred()
 	for rank, current := range stream[:min(len(stream), announcedPerStream)] {
 		switch {
 		case current.isBackup && rank > 0 && !current.isMayday:
+		case current.isDeferred():
+			t.timers.ScheduleWithin(&t.timer, deferralCheckInterval)
 		case current.dueAt > now && (!isRetry || rank >= retryRank || current.attemptCount == 0):
 			current.setDueTime(current.dueAt)
 		case !current.tryPush(rank, isSilent):
@@ -148,6 +152,14 @@ func (t *destination) serveStream(stream, due []*task) []*task {
 		}
 	}
 	return due
+}
+
+// isDeferred reports whether t is due, but would bypass the flow control of a congested mesh. That applies to the ordinary
+// messages that a sender or a backup delivers.
+func (t *task) isDeferred() bool {
+	target := t.destination
+	now, self := target.Clock.Now(), target.Self.ID
+	return !t.isUrgent && (t.isBackup || self.IsHandheld() && t.recipient != self) && t.dueAt <= now && now-t.dueAt < target.Deferral
 }
 
 // announceTasks sends the summaries of tasks to receiver, which is their recipient or a ferry.

@@ -72,6 +72,7 @@ func NewEndpoint(config EndpointConfig) (*Endpoint, error) {
 
 // Tick runs due transmissions and retries.
 func (e *Endpoint) Tick() {
+	e.port.adoptCongestion()
 	if e.port.pollRevocations() {
 		if e.isRevoked() {
 			e.port.SetFault("revoked", ErrRevoked.Error())

@@ -127,7 +127,7 @@ func (w *flowWindow) beginMessage(now time.Duration) {
 // It grows only while half of it is in use.
 func (w *flowWindow) endMessage(now, elapsed time.Duration) {
 	w.roundTrip = cmp.Or(w.roundTrip, elapsed)
-	w.roundTrip += (elapsed - w.roundTrip) / 16
+	w.roundTrip += time.Duration(float64(elapsed-w.roundTrip) * w.getSampleWeight(1.0/16))
 	gain := pathGain
 	if now-w.congestedAt[resourcePaths] > 2*congestionMemory || w.getPathLoad() > 1 {
 		gain = fastGain
@@ -136,7 +136,7 @@ func (w *flowWindow) endMessage(now, elapsed time.Duration) {
 	maxIncrease := min(2*max(w.roundTrip, mesh.TickInterval).Seconds()*calmTime.Seconds()/(growthTime.Seconds()*growthTime.Seconds()), 1)
 	maxIncrease = max(maxIncrease, min(w.getGuaranteedLimit(now)-w.limit, 1))
 	if relativeSize := w.getIdleLimit() / maxIdleWindow; relativeSize < 1 { // a narrow mesh collapses before far receipts return
-		maxIncrease = min(maxIncrease, relativeSize*relativeSize)
+		maxIncrease = min(maxIncrease, relativeSize*max(1-w.getPathLoad(), 0))
 	}
 	if change := min(max(gain*(1-w.getPathLoad()), -maxDecrease), maxIncrease); change < 0 || 2*float64(w.peakCount) >= w.limit {
 		w.limit = max(w.limit+change, 0)
@@ -151,9 +151,14 @@ func (w *flowWindow) recordPathLoad(now time.Duration, load float64, isLinked bo
 	if isLinked {
 		mean, w.linkedAt = &w.linkedLoad, now
 	}
-	if *mean += (min(load, maxLoad) - *mean) / 8; *mean > 1 {
+	if *mean += (min(load, maxLoad) - *mean) * w.getSampleWeight(1.0/8); *mean > 1 {
 		w.congestedAt[resourcePaths] = now
 	}
+}
+
+// getSampleWeight returns at least minWeight, and so much that the mean of a small window's samples forgets within two round trips.
+func (w *flowWindow) getSampleWeight(minWeight float64) float64 {
+	return max(minWeight, 0.5/max(w.limit, 2))
 }
 
 func (w *flowWindow) getPathLoad() float64 { return max(w.relayedLoad, w.linkedLoad) }
@@ -193,10 +198,14 @@ func (w *flowWindow) adaptLimit(now time.Duration, hasWaiting bool) (isCongested
 	return calmTime <= reviewInterval
 }
 
-// sampleMeshLoad takes the median load of a contended mesh's links if that is congested, which receipts show only seconds later.
-func (c *Custodian) sampleMeshLoad() {
-	links := c.network.GetDroneLinks()
-	if c.getPath().heldDelay == 0 || len(links) == 0 {
+// reviewCongestion sets Environment.Deferral once in each reviewInterval. It also takes the median load of a contended
+// mesh's links if that is congested, which receipts show only seconds later.
+func (c *Custodian) reviewCongestion() {
+	if !c.isCongestionReviewDue() {
+		return
+	}
+	now, links := c.Clock.Now(), c.network.GetDroneLinks()
+	if c.Deferral = 0; mesh.GetHeldDelay(links) == 0 {
 		return
 	}
 	loads := make([]float64, len(links))
@@ -204,13 +213,12 @@ func (c *Custodian) sampleMeshLoad() {
 		loads[index] = links[index].GetLoad()
 	}
 	if slices.Sort(loads); loads[len(loads)/2] > 1 {
-		c.recordPathLoad(loads[len(loads)/2], false)
+		c.flow.recordPathLoad(now, loads[len(loads)/2], false)
+		c.timers.ScheduleWithin(&c.queue.reviewTimer, reviewInterval)
 	}
-}
-
-func (c *Custodian) recordPathLoad(load float64, isLinked bool) {
-	if c.flow.recordPathLoad(c.Clock.Now(), load, isLinked); c.getPath().heldDelay > 0 {
-		c.meshCongestedAt = c.flow.congestedAt[resourcePaths]
+	if c.pathsCongestedAt = c.flow.congestedAt[resourcePaths]; c.arePathsCongested() || c.queue.isBacklogged {
+		droneCount, _ := c.topology.GetDirectorySize()
+		c.Deferral = mesh.GetDeferral(droneCount)
 	}
 }
 

@@ -104,7 +104,9 @@ func (t *heldTask) getPredecessor() ID {
 // getOffer counts a former partner, and a sender that is out of reach or has used a carrier, as holders that may have delivered the message.
 func (t *heldTask) getOffer() offer {
 	h := t.message
-	return h.buildOffer(h.custodian.Clock, h.isCarried || !h.isConfirmed() || h.copy.GetPartner() != h.firstPartner || !h.custodian.dispatcher.isReachable(h.id.Sender.ID))
+	offered := h.buildOffer(h.custodian.Clock, h.isCarried || !h.isConfirmed() || h.copy.GetPartner() != h.firstPartner || !h.custodian.dispatcher.isReachable(h.id.Sender.ID))
+	offered.wasPushed = h.postponed != nil && t.attemptCount > 0
+	return offered
 }
 
 func (t *heldTask) finish(isDelivered bool) {

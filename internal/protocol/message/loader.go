@@ -83,7 +83,7 @@ func (t *task) isFerried() bool {
 
 // needsFerry reports whether t has a message to ferry, and has not answered for at least silence.
 func (t *destination) needsFerry(silence time.Duration) bool {
-	return t.isSilent() && (!t.isMeshCongested() || !t.isReachable(t.id)) && t.Clock.Now()-t.silentSince >= silence && slices.ContainsFunc(t.tasks, (*task).isFerried)
+	return t.isSilent() && (!t.arePathsCongested() || !t.isReachable(t.id)) && t.Clock.Now()-t.silentSince >= silence && slices.ContainsFunc(t.tasks, (*task).isFerried)
 }
 
 // handleSilence starts watching, unless that is going on.

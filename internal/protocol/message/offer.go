@@ -19,6 +19,8 @@ type offer struct {
 	isAgeExact bool
 	// isStale means that another holder may have delivered the message without this one's knowledge.
 	isStale bool
+	// wasPushed means that only congestion has delayed the push of the drone that has just admitted the message.
+	wasPushed bool
 	// feedbackTimeout is the holder's; see feedbackDelay.
 	feedbackTimeout time.Duration
 }
@@ -38,6 +40,7 @@ func readFeedbackTimeout(reader *wire.Reader) time.Duration {
 const (
 	offerHasExactAge = 1 << iota
 	offerIsStale
+	offerWasPushed
 	offerAgeUnit
 )
 
@@ -62,12 +65,12 @@ func (p *port) addFeedbackTimeout(offered offer) offer {
 }
 
 func (o offer) appendTo(buffer wire.Buffer) wire.Buffer {
-	flags := encodeFlag(o.isAgeExact, offerHasExactAge) | encodeFlag(o.isStale, offerIsStale)
+	flags := encodeFlag(o.isAgeExact, offerHasExactAge) | encodeFlag(o.isStale, offerIsStale) | encodeFlag(o.wasPushed, offerWasPushed)
 	return appendFeedbackTimeout(buffer.Uint(uint64(max(o.age, 0).Milliseconds())*offerAgeUnit|uint64(flags)), o.feedbackTimeout)
 }
 
 func readOffer(reader *wire.Reader) offer {
 	value := reader.Uint()
 	ageMs := min(value/offerAgeUnit, uint64(maxOfferAge.Milliseconds()))
-	return offer{time.Duration(ageMs) * time.Millisecond, value&offerHasExactAge != 0, value&offerIsStale != 0, readFeedbackTimeout(reader)}
+	return offer{time.Duration(ageMs) * time.Millisecond, value&offerHasExactAge != 0, value&offerIsStale != 0, value&offerWasPushed != 0, readFeedbackTimeout(reader)}
 }

@@ -40,10 +40,11 @@ type port struct {
 	path            pathEstimate
 	feedback        feedbackDelay
 	revocationCount int
-	meshCongestedAt time.Duration      // by a drone's flowWindow, on a contended mesh
-	log             *allhands.Endpoint // nil on a drone
-	courier         *courier.Endpoint  // nil on a drone
-	topology        Topology           // nil on a handheld
+	// pathsCongestedAt is by a drone's flowWindow, on a contended mesh.
+	pathsCongestedAt, congestionReviewAt time.Duration
+	log                                  *allhands.Endpoint // nil on a drone
+	courier                              *courier.Endpoint  // nil on a drone
+	topology                             Topology           // nil on a handheld
 }
 
 // pathEstimate describes a path of several hops from this node, by its own links to drones.
@@ -58,7 +59,10 @@ type pathEstimate struct {
 
 func newPort(environment *mesh.Environment, network Network, keyring *identity.Keyring) *port {
 	path := pathEstimate{Link: mesh.Link{BytesPerSecond: 1e6}, timeout: minPathTimeout, expiresAt: environment.Clock.Now()}
-	return &port{Environment: environment, timers: mesh.NewTimers(environment), network: network, keyring: keyring, path: path, meshCongestedAt: path.expiresAt - congestionMemory}
+	return &port{
+		Environment: environment, timers: mesh.NewTimers(environment), network: network, keyring: keyring, path: path,
+		pathsCongestedAt: path.expiresAt - congestionMemory, congestionReviewAt: path.expiresAt,
+	}
 }
 
 func (p *port) getPath() *pathEstimate {
@@ -86,8 +90,28 @@ func (p *port) getPath() *pathEstimate {
 	return &p.path
 }
 
-// isMeshCongested reports that a missing answer is probably in a queue, which a retry would only lengthen.
-func (p *port) isMeshCongested() bool { return p.Clock.Now()-p.meshCongestedAt < congestionMemory }
+// arePathsCongested reports that a drone's missing answer is probably in a queue, which a retry would only lengthen.
+func (p *port) arePathsCongested() bool { return p.Clock.Now()-p.pathsCongestedAt < congestionMemory }
+
+// isCongestionReviewDue returns true once in each reviewInterval.
+func (p *port) isCongestionReviewDue() bool {
+	now := p.Clock.Now()
+	if now < p.congestionReviewAt {
+		return false
+	}
+	p.congestionReviewAt = now + reviewInterval
+	return true
+}
+
+// adoptCongestion sets a handheld's Environment.Deferral to that of its drone. On a shared channel it has only one.
+func (p *port) adoptCongestion() {
+	if p.isCongestionReviewDue() && !p.network.IsHandingOver() {
+		p.Deferral = 0
+		if links := p.network.GetDroneLinks(); len(links) > 0 && links[0].HasStatusFlag(mesh.StatusIsCongested) {
+			p.Deferral = mesh.GetDeferral(links[0].ReachableDroneCount)
+		}
+	}
+}
 
 func (p *port) hasCoverage() bool { return len(p.network.GetDroneLinks()) > 0 }
 

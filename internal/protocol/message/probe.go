@@ -67,7 +67,7 @@ func (t *destination) awaitReply() {
 // getRetrySpacing returns the mean interval of a node's unanswered ordinary retries on a contended channel, and otherwise 0.
 // The node's retry budget alone would let them fill a mesh on which every datagram is late.
 func (d *dispatcher) getRetrySpacing() time.Duration {
-	if d.isMeshCongested() {
+	if d.arePathsCongested() {
 		return maxRetryInterval
 	}
 	if delay := d.getPath().heldDelay; delay == 0 || d.Self.ID.IsDrone() {

@@ -235,7 +235,7 @@ func (r *receiver) recordAnnounced(holder mesh.NodeID, described summary) {
 	if recorded == nil {
 		return
 	}
-	recorded.wasAnnounced = true
+	recorded.wasAnnounced = recorded.wasAnnounced || !described.offer.wasPushed
 	// A drone is preferred to the sender, whose one link also carries its submissions.
 	if holder.IsDrone() || recorded.holder == 0 {
 		recorded.holder, recorded.requestCount = holder, 0

@@ -135,7 +135,7 @@ func (t *task) endPush() {
 // if that is urgent, or if a contended mesh would make a request take seconds. A silent destination gets only a few urgent ones.
 func (t *task) tryPush(rank int, isSilent bool) bool {
 	target := t.destination
-	isEligible := t.attemptCount == 0 || t.attemptCount == 1 && rank == 0 && (t.isUrgent || t.pushedAt != 0 && target.getPath().heldDelay > 0 && target.Self.ID.IsDrone() && !target.isMeshCongested())
+	isEligible := t.attemptCount == 0 || t.attemptCount == 1 && rank == 0 && (t.isUrgent || t.pushedAt != 0 && target.getPath().heldDelay > 0 && target.Self.ID.IsDrone() && !target.arePathsCongested())
 	if isSilent {
 		isEligible = t.attemptCount == 0 && t.isUrgent && rank < urgentPushRank
 	}

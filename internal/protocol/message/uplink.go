@@ -301,8 +301,8 @@ func (s *sender) failSubmission(m *outgoing, delay time.Duration) {
 	s.blockSuccessors(m)
 	// Failures for lack of coverage say nothing about the drones, and congestion is no reason to add traffic.
 	waitAge := s.Clock.Now() - s.uplink.waitedAt
-	isCongested := waitAge < congestionMemory || m.allowsPostponement && m.failureCount == m.timeoutCount && waitAge < 2*maxReportedWait ||
-		s.getPath().heldDelay > 0 && m.failureCount == m.timeoutCount && m.timeoutCount <= contendedTimeoutCount
+	isCongested := waitAge < congestionMemory || m.failureCount == m.timeoutCount &&
+		(s.Deferral > 0 || m.allowsPostponement && waitAge < 2*maxReportedWait || s.getPath().heldDelay > 0 && m.timeoutCount <= contendedTimeoutCount)
 	if linkCount := len(s.network.GetDroneLinks()); linkCount > 0 && m.failureCount >= min(2, linkCount) && !isCongested {
 		s.deliverWithoutCustody(m)
 	}
