@@ -19,10 +19,12 @@ const (
 	defaultSeparationM = 1000
 	// maxUsefulSNRDB is that of the fastest rate, with a margin for fading. Below minUsableSNRDB no rate works.
 	maxUsefulSNRDB, minUsableSNRDB = 26, 2
+	// shadowingDB is the typical error of a predicted SNR. Near the limit of the range, it decides which drone works.
+	shadowingDB = 2.5
 	// referenceSNRAt1MDB is that of a 5 GHz channel at 23 dBm. A channel with more earns no better score, because the interference
 	// of its other cells is stronger by as much.
 	referenceSNRAt1MDB = 79.2
-	// predictionHorizon is how far ahead drones are compared.
+	// predictionHorizon is how far ahead positions are predicted. Signals are compared at half of it, where a weak link has not yet failed.
 	predictionHorizon = 5 * time.Second
 )
 
@@ -33,11 +35,16 @@ const (
 	maxCandidateCount = 96
 	// A beacon has signalWeight in the averages of its drone, and commonLossWeight in that of all drones.
 	signalWeight, commonLossWeight = 0.15, 0.005
+	// Below fadingSNRDB, the beacons that arrive are those with a favorable fade, and their mean hides a failing link. Each of up to
+	// maxMissedBeaconCount consecutive missed ones therefore counts as missedBeaconSNRDB, the mean of the levels that no rate decodes.
+	fadingSNRDB, missedBeaconSNRDB, maxMissedBeaconCount = 6.5, 1.5, 3
+	// beaconInterval is that of a drone's access beacons.
+	beaconInterval = 250 * time.Millisecond
 	// minRetryDelay doubles with each consecutive failure of a drone.
 	minRetryDelay = 1500 * time.Millisecond
-	// halfRateClientCount is the number of clients that costs a cell 3 dB. Each one beyond crowdClientCount
-	// also costs crowdCostDB, because a radio has only about 128 peers.
-	halfRateClientCount, crowdClientCount, crowdCostDB = 20, 50, 0.2
+	// halfRateClientCount is the number of clients that costs a cell 3 dB. Each one beyond twice that costs only crowdCostDB, because
+	// a crowd needs more airtime on any more distant drone. Each one beyond fullClientCount adds fullCostDB, because a radio has only about 128 peers.
+	halfRateClientCount, crowdCostDB, fullClientCount, fullCostDB = 20, 0.12, 90, 0.45
 	// unknownLoadDB is assumed for a drone that was heard and never advertised. Its measurement loses signalDecayDB a second.
 	unknownLoadDB, signalDecayDB = 3, 0.2
 	// guessedSNRDB is assumed for an advertised drone without a position or a measurement.
@@ -45,6 +52,8 @@ const (
 	// Below weakSNRDB, the interference of other cells makes frames fail at any rate, so each decibel costs weakSlope more.
 	// Below marginalSNRDB it costs that again.
 	weakSNRDB, marginalSNRDB, weakSlope = 14, 11, 1
+	// Below noiseLimitedSNRDB, fading alone defeats the slowest rate, and a decibel outweighs any other term.
+	noiseLimitedSNRDB, noiseSlope = 8, 4
 	// A busy channel costs busySlopeDB for each tenfold fall of its idle share, because uploads both wait and collide on it.
 	// Up to ordinaryBusyPercent, the share shows only the chance of the latest uploads.
 	busySlopeDB, ordinaryBusyPercent = 20, 25
@@ -157,7 +166,16 @@ func (c *candidate) recordBeacon(signalDBm float64, now time.Duration) {
 
 // measureUplink takes the power of the beacon that c.recordBeacon has just received.
 func (t *candidateTable) measureUplink(c *candidate, channel *radio.ChannelInfo, powerDBm float64, now time.Duration) {
-	snrDB := c.beaconSNRDB + channel.MaxPowerDBm - powerDBm
+	backoffDB := channel.MaxPowerDBm - powerDBm
+	if c.measuredCount > 0 && c.snrDB-backoffDB < fadingSNRDB {
+		for range min((now-c.measuredTime-beaconInterval/2)/beaconInterval, maxMissedBeaconCount) {
+			t.addUplinkSample(c, channel, missedBeaconSNRDB+backoffDB, now)
+		}
+	}
+	t.addUplinkSample(c, channel, c.beaconSNRDB+backoffDB, now)
+}
+
+func (t *candidateTable) addUplinkSample(c *candidate, channel *radio.ChannelInfo, snrDB float64, now time.Duration) {
 	c.measuredCount, c.measuredTime = c.measuredCount+1, now
 	c.snrDB += max(signalWeight, 1/float64(c.measuredCount)) * (snrDB - c.snrDB)
 	if own := t.getMotion(); own.Valid && c.Motion.Valid {
@@ -173,7 +191,7 @@ func (t *candidateTable) measureUplink(c *candidate, channel *radio.ChannelInfo,
 }
 
 func (c *candidate) recordFailure(now time.Duration) {
-	c.retryTime = now + minRetryDelay<<min(c.failureCount, 4)
+	c.retryTime = now + minRetryDelay<<min(c.failureCount, 2)
 	c.failureCount++
 	c.wasSilent = !c.isHeard || now-c.heardTime >= joinTimeout
 }
@@ -207,7 +225,7 @@ func predictSNR(channel *radio.ChannelInfo, mapDistanceM float64) float64 {
 	return getSNRAt1M(channel) - 10*pathLossExponent*math.Log10(math.Hypot(mapDistanceM, flightHeightM))
 }
 
-// estimateSNR returns the SNR of c at predictionHorizon.
+// estimateSNR returns the SNR of c at half of predictionHorizon.
 func (t *candidateTable) estimateSNR(c *candidate, now time.Duration) float64 {
 	own, isMeasured := t.getMotion(), c.isHeard && now-c.heardTime < candidateLifetime
 	switch {
@@ -216,7 +234,7 @@ func (t *candidateTable) estimateSNR(c *candidate, now time.Duration) float64 {
 		if c.hasExcessLoss && now-c.measuredTime < candidateLifetime {
 			lossDB = max(c.excessLossDB, lossDB-maxFadeGainDB)
 		}
-		return predictSNR(c.channel, getSeparation(own, &c.Motion, now+predictionHorizon)) - lossDB
+		return predictSNR(c.channel, getSeparation(own, &c.Motion, now+predictionHorizon/2)) - lossDB
 	case isMeasured:
 		return c.snrDB - signalDecayDB*(now-c.heardTime).Seconds()
 	}
@@ -248,12 +266,17 @@ func (t *candidateTable) getScore(c, reference *candidate, isJoined bool, now ti
 	if !c.isAdvertised() {
 		s.loadDB = unknownLoadDB
 	}
-	s.signalDB -= weakSlope * (max(weakSNRDB-s.signalDB, 0) + max(marginalSNRDB-s.signalDB, 0))
+	s.signalDB -= weakSlope * (max(weakSNRDB-s.signalDB, 0) + max(marginalSNRDB-s.signalDB, 0) + noiseSlope*max(noiseLimitedSNRDB-s.signalDB, 0))
 	s.signalDB -= isolationWeight*t.getIsolationDB(c, now) + getSNRAt1M(c.channel) - referenceSNRAt1MDB
 	if c.IsRefusing || t.isOnIsland(c) && (now-t.connectedTime >= islandDelay || reference == nil || c.reachableCount != reference.reachableCount) {
 		s.signalDB -= islandPenaltyDB
 	}
 	return s
+}
+
+func getClientCostDB(clientCount float64) float64 {
+	share := min(clientCount/halfRateClientCount, 2)
+	return 10*math.Log10(1+share*share) + crowdCostDB*max(clientCount-2*halfRateClientCount, 0) + fullCostDB*max(clientCount-fullClientCount, 0)
 }
 
 func getBusyCostDB(busyPercent uint8) float64 {
@@ -296,9 +319,4 @@ func (t *candidateTable) selectBest(reference *candidate, jitterDB float64, now 
 		}
 	}
 	return best, bestScore
-}
-
-func getClientCostDB(clientCount float64) float64 {
-	share := clientCount / halfRateClientCount
-	return 10*math.Log10(1+share*share) + crowdCostDB*max(clientCount-crowdClientCount, 0)
 }

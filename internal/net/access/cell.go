@@ -137,6 +137,8 @@ type reach struct {
 	backoffDB     uint8 // below the full power
 	coverageClass uint8 // 0 for that of GetSettings
 	rateMask      uint8 // 0 for all rates. A mask of GetSettings overrides it.
+	// maxBulkWindowSlots lowers the largest contention window of radio.CategoryBackground, unless it is 0.
+	maxBulkWindowSlots uint16
 }
 
 func (r *Radio) getPowerDBm(channel *radio.ChannelInfo, limit reach) float64 {
@@ -147,6 +149,9 @@ func (r *Radio) configureChannel(channel *radio.ChannelInfo, limit reach) error 
 	settings := r.GetSettings(*channel)
 	settings.PowerDBm, settings.RateMask = r.getPowerDBm(channel, limit), cmp.Or(settings.RateMask, limit.rateMask)
 	settings.CoverageClass = min(settings.CoverageClass, cmp.Or(limit.coverageClass, math.MaxUint8))
+	if window := &settings.Windows[radio.CategoryBackground]; limit.maxBulkWindowSlots != 0 {
+		window.Max = max(window.Min, min(window.Max, limit.maxBulkWindowSlots))
+	}
 	settings.RateMask, settings.IsMonitoring = limitRateMask(settings.RateMask, r.rateCount), r.IsMonitoring
 	return r.Device.Configure(settings)
 }

@@ -26,6 +26,8 @@ const (
 	certainSignalGainDB, certainLoadGainDB = 3, 45
 	// guessInterval is the least time between two handovers to drones whose SNR is guessed, or two scans away from a drone that reaches no other.
 	guessInterval = 8 * time.Second
+	// The handhelds of a lost drone correct their hasty choices within settlingTimePerClient for each of them, and so not all at once.
+	settlingTimePerClient = 60 * time.Millisecond
 	// maxPostponement bounds how long a due handover waits for the link to become idle.
 	maxPostponement = 10 * time.Second
 )
@@ -41,12 +43,14 @@ func (r *Roamer) superviseLink(now time.Duration) {
 	}
 	if r.links.IsLinkProbing(r.selected.Drone) || r.companions.IsInUse() {
 		r.fallbackEndTime = now + fallbackTime
-		r.setReach(reach{coverageClass: r.reach.coverageClass})
+		r.setReach(reach{coverageClass: r.reach.coverageClass, maxBulkWindowSlots: r.reach.maxBulkWindowSlots})
 	}
 	switch silence := time.Duration(float64(now-r.heardTime) / r.selected.getSlowdown()); {
 	case (silence >= maxSilence || silence >= probeSilence && !isUp) && (silence >= maxLoneSilence || r.hasAlternative(now)):
 		r.environment.Counters["access_drones_lost"]++
 		r.selected.recordFailure(now)
+		r.wasGateway = r.companions.HasLinks()
+		r.PostponeHandover(time.Duration(r.environment.Random.Float64() * float64(r.selected.ClientCount) * float64(settlingTimePerClient)))
 		r.findDrone(now)
 	case silence >= probeSilence:
 		r.setReach(reach{})

@@ -1,6 +1,7 @@
 package access
 
 import (
+	"slices"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
@@ -14,7 +15,8 @@ const (
 	// A handheld waits on the meeting channel for one to two times minMeetingTime, and for linkedMeetingFactor times that if it has links there.
 	minMeetingTime, linkedMeetingFactor = time.Second, 3
 	// maxSearchTime ends the first sweep after the loss of a drone, which attempts to join the advertised ones prolong.
-	maxSearchTime = 7 * time.Second
+	// silentSearchTime replaces it if the lost link was strong and no drone has been heard since, as indoors or after a landing of the fleet.
+	maxSearchTime, silentSearchTime = 7 * time.Second, 2500 * time.Millisecond
 	// moveDelay lets the announcement of a change of channel pass all relays.
 	moveDelay = 100 * time.Millisecond
 	// relayGrace is how long a handheld stays after its path to a drone has ended. It covers a handover of the gateway.
@@ -57,6 +59,7 @@ type meeting struct {
 	calledCount           int
 	hasCalled, isExtended bool
 	isMeeting             bool
+	wasGateway            bool          // when it lost its drone. The handhelds behind it then make a sweep before they meet.
 	stayTime              time.Duration // until which the handheld keeps its channel
 	// meetingTime is the length of the present or the latest meeting without links, or 0 if there was none since the last path to a drone.
 	meetingTime             time.Duration
@@ -143,7 +146,7 @@ func (r *Roamer) stayForCompanions(now time.Duration) bool {
 		}
 		r.companions.AnnounceMove(sweep, moveDelay)
 		r.endMeeting(now+moveDelay, sweep)
-	case r.calledCount >= len(r.radio.Channels) || r.meetingTime == 0 && r.latest != nil && now-r.heardTime >= maxSearchTime:
+	case r.calledCount >= len(r.radio.Channels) || r.meetingTime == 0 && r.latest != nil && now-r.heardTime >= r.getSearchTime():
 		r.changeChannel(&r.radio.Channels[0], now)
 		r.meetingTime = minMeetingTime + time.Duration(r.environment.Random.Int64N(int64(minMeetingTime)))
 		r.isMeeting, r.stayTime, r.solicitationTime = true, max(now, r.listenTime)+r.meetingTime, max(now, r.listenTime)
@@ -153,6 +156,14 @@ func (r *Roamer) stayForCompanions(now time.Duration) bool {
 	r.state, r.deadline = stateScanning, min(r.stayTime, max(now, r.listenTime)+dwellTime)
 	r.selectDrone(nil)
 	return true
+}
+
+// getSearchTime returns for how long after the loss of r.latest the handheld looks only for drones.
+func (r *Roamer) getSearchTime() time.Duration {
+	if r.wasGateway || r.latest.snrDB < marginalSNRDB || slices.ContainsFunc(r.table.candidates, func(c *candidate) bool { return c.isHeard && c.heardTime > r.heardTime }) {
+		return maxSearchTime
+	}
+	return silentSearchTime
 }
 
 func (r *Roamer) selectRelayedSolicitation(now time.Duration) time.Duration {

@@ -136,6 +136,7 @@ func (r *Roamer) selectReach(now time.Duration) reach {
 	if r.selected.measuredCount > 0 {
 		selected.rateMask = getRateMask(r.selected.snrDB+r.radio.getPowerDBm(r.channel, selected)-r.channel.MaxPowerDBm, now < r.fallbackEndTime)
 	}
+	selected.maxBulkWindowSlots = getMaxBulkWindow(r.selected.snrDB, r.selected.BusyPercent)
 	return selected
 }
 

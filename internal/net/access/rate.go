@@ -31,3 +31,13 @@ func getRateMask(snrDB float64, isFallback bool) uint8 {
 	}
 	return mask &^ (1<<findFastestMCS(snrDB-slowMarginDB) - 1)
 }
+
+// getMaxBulkWindow returns reach.maxBulkWindowSlots. On a weak link most failures are due to the short frames of distant drones, and a
+// doubled window only leaves the gaps between them unused. On a busy channel they are due to other uploads, which need it. See journal/ruins.md.
+func getMaxBulkWindow(snrDB float64, busyPercent uint8) uint16 {
+	const maxBusyPercent, windowSlots = 45, 127
+	if snrDB < weakSNRDB && busyPercent < maxBusyPercent {
+		return windowSlots
+	}
+	return 0
+}

@@ -2,6 +2,7 @@ package access
 
 import (
 	"math/bits"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -9,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/internal/base/geo"
+	"github.com/vuhara/swarmnet/internal/net/predict"
+	"github.com/vuhara/swarmnet/internal/net/radio"
 )
 
 func TestRateMaskHasOnlyRatesThatTheSignalBearsAndFallsBackToTheSlowest(t *testing.T) {
@@ -46,4 +49,31 @@ func TestDroneThatFliesAwayFromASilentClientAddsTheLoss(t *testing.T) {
 	assert.InDelta(t, 2.1, getLossDB(20, 5*time.Second), 0.1)
 	assert.Zero(t, getLossDB(20, 0))
 	assert.Zero(t, getLossDB(-20, 5*time.Second))
+}
+
+func TestMissedBeaconsLowerOnlyTheEstimateOfAWeakLink(t *testing.T) {
+	channel := &radio.ChannelInfo{FrequencyMHz: 5200, MaxPowerDBm: 23}
+	measureSNR := func(meanSNRDB, collisionShare float64) (estimateDB float64) {
+		const beaconCount, fadingSigmaDB = 4000, 2
+		random, c := rand.New(rand.NewPCG(1, 2)), &candidate{channel: channel}
+		table := candidateTable{getMotion: func() *predict.Motion { return &predict.Motion{} }}
+		for index := range time.Duration(beaconCount) {
+			if snrDB := meanSNRDB + fadingSigmaDB*random.NormFloat64(); snrDB >= requiredSINRsDB[0] && random.Float64() >= collisionShare {
+				c.recordBeacon(snrDB+getNoiseDBm(channel), index*beaconInterval)
+				table.measureUplink(c, channel, channel.MaxPowerDBm, index*beaconInterval)
+			}
+			estimateDB += c.snrDB / beaconCount
+		}
+		return estimateDB
+	}
+	for _, snrDB := range []float64{2, 3, 5, 8} {
+		assert.InDelta(t, snrDB, measureSNR(snrDB, 0), 1)
+	}
+	assert.InDelta(t, 15, measureSNR(15, 0.5), 0.3)
+}
+
+func TestBulkWindowIsNarrowOnlyOnAWeakLinkToAQuietCell(t *testing.T) {
+	assert.NotZero(t, getMaxBulkWindow(6, 25))
+	assert.Zero(t, getMaxBulkWindow(6, 80))
+	assert.Zero(t, getMaxBulkWindow(20, 25))
 }

@@ -412,3 +412,18 @@ radio: ` + wifiRadio)
 	f.Run(10 * time.Second)
 	f.waitForUplink(30*time.Second, mesh.HandheldID(1))
 }
+
+func TestTeamMeetsWithinSecondsAfterTheFleetFails(t *testing.T) {
+	t.Parallel()
+	for _, position := range []string{"[400, 400]", "[1200, 1200]", "[1600, 2000]", "[2000, 800]"} { // under drones with and without radar detection
+		f := newAccessFixture(t, 2400, stationaryDrones, "{name: team, count: 4, walk_mps: 0, placement: {kind: point, at: "+position+", radius_m: 40}}", nil)
+		f.Run(12 * time.Second)
+		f.Kill(f.listDrones()...)
+		start := f.Now()
+		f.waitForDelivery(5*time.Second, f.sendBetween(mesh.HandheldID(0), mesh.HandheldID(3), false), mesh.HandheldID(3))
+		t.Log("the handhelds have met after", f.Now()-start)
+		f.Restart(scenario.DiskSame, f.listDrones()...)
+		f.waitForUplink(30*time.Second, mesh.HandheldID(3))
+		f.finish()
+	}
+}
