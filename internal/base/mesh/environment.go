@@ -46,6 +46,8 @@ type Environment struct {
 	// unless the ordinary messages of this drone, or of this handheld's drone, meet congestion on a shared channel. The answer is then
 	// probably in a queue, and the work of all waiting items would keep the queues full. See journal/congestion-deferral.md.
 	Deferral time.Duration
+	// CrowdExcess is the number of ordinary cells that this drone's handhelds would fill, less one, and at least zero. See GetCellWeight.
+	CrowdExcess float64
 
 	wakeTime time.Duration
 	retries  retryBucket
@@ -135,3 +137,7 @@ const (
 
 // Never is a time or a duration that exceeds every other.
 const Never = time.Duration(math.MaxInt64)
+
+// GetCellWeight returns this drone's claim on shared airtime, relative to a drone with an ordinary number of handhelds. With equal
+// claims for all drones, a crowd would be refused long before a channel is full.
+func (e *Environment) GetCellWeight() float64 { return 1 + e.CrowdExcess }

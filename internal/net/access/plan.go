@@ -53,6 +53,7 @@ type channelPlan struct {
 	channelMap  channelMap         // zero unless the drone follows it
 	region      region
 	hasRegion   bool
+	isCrowded   bool // the drone has left its channel for a crowd
 	stayEndTime time.Duration
 }
 
@@ -82,33 +83,19 @@ func (s *Server) reviewChannel(now time.Duration) {
 	if s.switchTime != mesh.Never || now < s.plan.stayEndTime || s.environment.Random.Float64() > reviewProbability {
 		return
 	}
-	if selected := s.selectChannel(now); selected != s.channel {
+	selected := s.selectCrowdChannel(now)
+	if selected == nil {
+		selected = s.selectChannel(now)
+	}
+	if selected != s.channel {
 		s.environment.Counters["access_channel_changes"]++
 		s.channel, s.switchTime, s.plan.stayEndTime = selected, now+plannedSwitchDelay, now+minStayTime
 	}
 }
 
-// getInterference returns the expected interference on channel, relative to a cell at a distance of 1 m.
-func (s *Server) getInterference(channel *radio.ChannelInfo, now time.Duration) float64 {
-	const farDistanceM = 3500 // of the nearest unknown drone
-	interference := 1.0 / (farDistanceM * farDistanceM)
-	for index := range s.cells {
-		if cell := &s.cells[index]; int(cell.Channel) == channel.Number {
-			// Handhelds are hundreds of meters from their drone, so the drones' distance stops mattering below that.
-			distanceM := math.Hypot(s.getDistance(cell, now), defaultSeparationM/2)
-			interference += 1 / (distanceM * distanceM)
-		}
-	}
-	return interference
-}
-
 // leaveRadarChannel announces a change to the channel without radar detection that has the least interference.
 func (s *Server) leaveRadarChannel(now time.Duration) {
-	bestInterference := math.Inf(1)
-	for offset := range s.radio.Channels { // drones that leave together break ties differently
-		channel := &s.radio.Channels[(s.environment.Self.ID.Index()+offset)%len(s.radio.Channels)]
-		if interference := s.getInterference(channel, now); !channel.HasRadarDetection && interference < bestInterference {
-			s.channel, s.plan.home, s.switchTime, bestInterference = channel, channel, now+switchDelay, interference
-		}
+	if channel := s.findQuietChannel(now); channel != nil {
+		s.channel, s.plan.home, s.switchTime = channel, channel, now+switchDelay
 	}
 }

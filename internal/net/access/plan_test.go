@@ -39,18 +39,19 @@ type testDrone struct {
 	now           time.Duration
 	motion        predict.Motion
 	meshBusyShare float64
+	clientCount   int
 }
 
 func (d *testDrone) Now() time.Duration           { return d.now }
 func (d *testDrone) WallTime() time.Time          { return time.Time{} }
 func (d *testDrone) GetMotion() *predict.Motion   { return &d.motion }
 func (d *testDrone) GetMeshBusyShare() float64    { return d.meshBusyShare }
-func (*testDrone) CountClients() int              { return 10 }
+func (d *testDrone) CountClients() int            { return d.clientCount }
 func (*testDrone) Configure(radio.Settings) error { return nil }
 
 // newTestDrone returns the drone with index 1 at the origin. Its channels are numbered from 1, and those above 7 need radar detection.
 func newTestDrone(t *testing.T, channelCount int) *testDrone {
-	d := &testDrone{motion: predict.Motion{Fix: geo.Fix{Valid: true}}, meshBusyShare: 0.5}
+	d := &testDrone{motion: predict.Motion{Fix: geo.Fix{Valid: true}}, meshBusyShare: 0.5, clientCount: 10}
 	accessRadio := Radio{Device: d, IsMonitoring: true, GetSettings: func(radio.ChannelInfo) radio.Settings { return radio.Settings{} }}
 	for index := range channelCount {
 		accessRadio.Channels = append(accessRadio.Channels, radio.ChannelInfo{Number: index + 1, HasRadarDetection: index >= 7})

@@ -111,6 +111,7 @@ func (s *Server) Tick() {
 	}
 	if now >= s.nextSurveyTime {
 		s.nextSurveyTime = now + surveyInterval
+		s.environment.CrowdExcess = max(float64(s.neighborhood.CountClients())/ordinaryClientCount-1, 0)
 		s.sampleSurvey()
 		s.reviewChannel(now)
 		s.measureClients(now)

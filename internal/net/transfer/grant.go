@@ -154,7 +154,7 @@ func (m *Manager) contend(source mesh.NodeID, now time.Duration) bool {
 		speed := math.Pow(min(1, (1.02-m.access.busyShare)/(1.02-maxIdleBusyShare)), busyExponent)
 		b.passed += time.Duration(float64(elapsed) * speed)
 	}
-	window := float64(backoffUnit) * m.access.contention / (1.05 - m.access.contention)
+	window := float64(backoffUnit) * m.access.contention / (1.05 - m.access.contention) / m.environment.GetCellWeight()
 	b.countedAt, b.isDrawn = now, b.passed < 2*senseInterval+time.Duration(window*b.share) // the first survey is old
 	return !b.isDrawn
 }
@@ -169,7 +169,8 @@ type channelMeter struct {
 // addSurvey takes the latest survey. isExplained means that an upload to this drone has been sending since the previous one.
 func (m *channelMeter) addSurvey(survey mesh.Channel, isExplained bool) {
 	if elapsed := survey.SampledAt - m.survey.SampledAt; survey.ID == m.survey.ID && elapsed > 0 {
-		share := min(max(0, float64(survey.BusyTime-m.survey.BusyTime)/float64(elapsed)), 1)
+		otherTime := survey.BusyTime - m.survey.BusyTime - (survey.TransmitTime - m.survey.TransmitTime)
+		share := min(max(0, float64(otherTime)/float64(elapsed)), 1)
 		m.busyShare += (share - m.busyShare) * min(1, float64(elapsed)/float64(senseWindow))
 		if isExplained {
 			share = 0

@@ -83,6 +83,7 @@ func (t *throttle) getInterval(link *mesh.Link) time.Duration {
 // storageWatch is the throttle's state of an input that this drone has granted.
 type storageWatch struct {
 	isWatched    bool
+	lateStep     float64
 	copyAirtime  time.Duration
 	uploadLateAt time.Duration
 	lateAt       time.Duration // zero until the upload is complete
@@ -90,15 +91,19 @@ type storageWatch struct {
 }
 
 // recordGrant takes a job whose upload begins, and whose partner is expected to overhear overheardShare of it.
-func (t *throttle) recordGrant(granted *task, network mesh.Network, overheardShare float64, now time.Duration) {
+// cellWeight divides the interval and the steps up. The level would undo a change of the interval alone.
+func (t *throttle) recordGrant(granted *task, network mesh.Network, overheardShare, cellWeight float64, now time.Duration) {
 	const minCopiedShare = 0.25 // for the job's other frames, and for the error of the prediction
 	link, isLinked := network.GetLink(granted.copy.GetPartner())
 	if !isLinked {
 		return
 	}
-	granted.storageWatch = storageWatch{isWatched: true, copyAirtime: link.GetAirtime(granted.sizeBytes), uploadLateAt: now + lateUploadTime + getTransferTime(granted.sizeBytes, lateUploadRate)}
+	granted.storageWatch = storageWatch{
+		isWatched: true, lateStep: lateStep / cellWeight, copyAirtime: link.GetAirtime(granted.sizeBytes),
+		uploadLateAt: now + lateUploadTime + getTransferTime(granted.sizeBytes, lateUploadRate),
+	}
 	// The copy of a larger input flows while its upload takes further turns.
-	airtime := scaleDuration(link.GetAirtime(min(granted.sizeBytes, standardInputBytes)), max(1-overheardShare, minCopiedShare))
+	airtime := scaleDuration(link.GetAirtime(min(granted.sizeBytes, standardInputBytes)), max(1-overheardShare, minCopiedShare)/cellWeight)
 	t.grantedAt, t.partner, t.copyAirtime = now, link.Peer.ID, airtime
 }
 
@@ -112,13 +117,13 @@ func (t *throttle) judgeStorage(watched *task, now time.Duration) {
 		}
 	case !watched.copy.IsComplete():
 		if now >= w.uploadLateAt {
-			t.addStep(lateStep)
+			t.addStep(w.lateStep)
 			w.uploadLateAt, w.lateCount = mesh.Never, 1
 		}
 	case w.lateAt == 0:
 		w.lateAt = now + lateCopyTime + lateAirtimeFactor*w.copyAirtime
 	case now >= w.lateAt && w.lateCount < maxLateCount:
-		t.addStep(lateStep)
+		t.addStep(w.lateStep)
 		w.lateAt, w.lateCount = now+lateCopyTime, w.lateCount+1
 	}
 }

@@ -55,3 +55,17 @@ func TestLateUploadRaisesTheThrottleOnce(t *testing.T) {
 	}
 	require.InDelta(t, lateStep, maxLevel, 0.1)
 }
+
+func TestDroneAboveACrowdRaisesItsThrottleLess(t *testing.T) {
+	s := newSharedSwarm(t, 2)
+	worker := s.drones[anchor].worker
+	worker.environment.CrowdExcess = 3
+	s.Filter = func(d harness.Datagram) bool { return d.Class != mesh.ClassBulk }
+	s.submitJob(newRequest())
+	maxLevel := 0.0
+	for range 150 {
+		s.Run(10 * time.Millisecond)
+		maxLevel = max(maxLevel, worker.bidder.throttle.level)
+	}
+	require.InDelta(t, lateStep/4, maxLevel, 0.05)
+}

@@ -467,7 +467,7 @@ func (w *Worker) admitJob(started *start) {
 		}
 		if plan.refusal == "" && w.transfers.IsShared(requester) {
 			w.transfers.GrantInTurn(requester, stream, upload.DueAt)
-			w.bidder.throttle.recordGrant(w.tasks.Get(id), w.network, p.second.overhearing.Share, now)
+			w.bidder.throttle.recordGrant(w.tasks.Get(id), w.network, p.second.overhearing.Share, w.environment.GetCellWeight(), now)
 		}
 		if plan.refusal == "" && p.isProbe {
 			w.bidder.uploadRate.recordProbe(now, requester)
