@@ -19,8 +19,6 @@ const (
 	defaultSeparationM = 1000
 	// maxUsefulSNRDB is that of the fastest rate, with a margin for fading. Below minUsableSNRDB no rate works.
 	maxUsefulSNRDB, minUsableSNRDB = 26, 2
-	// shadowingDB is the typical error of a predicted SNR. Near the limit of the range, it decides which drone works.
-	shadowingDB = 2.5
 	// referenceSNRAt1MDB is that of a 5 GHz channel at 23 dBm. A channel with more earns no better score, because the interference
 	// of its other cells is stronger by as much.
 	referenceSNRAt1MDB = 79.2
@@ -96,6 +94,14 @@ type candidate struct {
 func (c *candidate) getSlowdown() float64 {
 	const minBusyPercent, maxBusyPercent, maxSlowdown = 60, 90, 4
 	return 1 + (maxSlowdown-1)*float64(min(max(c.BusyPercent, minBusyPercent), maxBusyPercent)-minBusyPercent)/(maxBusyPercent-minBusyPercent)
+}
+
+// getSilenceFactor returns the factor on the silence after which c is probed or given up. Fading often takes several consecutive
+// beacons of a weak link, whose probes need many attempts.
+func (c *candidate) getSilenceFactor() float64 {
+	const maxFadingFactor = 2.5
+	fadingShare := min(max((fadingSNRDB-c.snrDB)/(fadingSNRDB-requiredSINRsDB[0]), 0), 1)
+	return max(c.getSlowdown(), 1+(maxFadingFactor-1)*fadingShare)
 }
 
 func (c *candidate) isAdvertised() bool { return c.Channel != 0 }

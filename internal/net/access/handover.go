@@ -45,7 +45,7 @@ func (r *Roamer) superviseLink(now time.Duration) {
 		r.fallbackEndTime = now + fallbackTime
 		r.setReach(reach{coverageClass: r.reach.coverageClass, maxBulkWindowSlots: r.reach.maxBulkWindowSlots})
 	}
-	switch silence := time.Duration(float64(now-r.heardTime) / r.selected.getSlowdown()); {
+	switch silence := time.Duration(float64(now-r.heardTime) / r.selected.getSilenceFactor()); {
 	case (silence >= maxSilence || silence >= probeSilence && !isUp) && (silence >= maxLoneSilence || r.hasAlternative(now)):
 		r.environment.Counters["access_drones_lost"]++
 		r.selected.recordFailure(now)

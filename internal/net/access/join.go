@@ -31,7 +31,6 @@ func (r *Roamer) findDrone(now time.Duration) {
 		minSNRDB = max(minSNRDB, firstScanSNRDB-scanStepDB*float64(r.scanCount))
 	} else { // the clients of a failed drone must not all choose the same successor
 		jitterDB = float64(r.latest.ClientCount) / clientsPerJitterDB
-		minSNRDB -= 2 * shadowingDB // a known drone is still a better chance than the next channel of a scan
 	}
 	best, _ := r.table.selectBest(r.latest, jitterDB, now, func(c *candidate) bool {
 		maxFailureCount := maxBlindJoinCount

@@ -26,8 +26,9 @@ const (
 )
 
 // These stand for a channel in the announcement of a sweep. A handheld may send on a channel with radar detection only near a drone, so
-// links break there. A short sweep ends before those channels, which come last, and one in fullSweepPeriod of a linked handheld is full.
-const shortSweep, fullSweep, fullSweepPeriod = 0, 255, 4
+// links break there. A short sweep ends before those channels, which come last, so linked handhelds prefer it. The first
+// fullSweepPeriod sweeps after any sign of a drone are full, and then the last of each fullSweepPeriod.
+const shortSweep, fullSweep, fullSweepPeriod = 0, 255, 3
 
 // Companions are the links to other handhelds, as a Roamer drives them.
 type Companions interface {
@@ -59,6 +60,7 @@ type meeting struct {
 	calledCount           int
 	hasCalled, isExtended bool
 	isMeeting             bool
+	sweepCount            int           // since the latest beacon of a drone
 	wasGateway            bool          // when it lost its drone. The handhelds behind it then make a sweep before they meet.
 	stayTime              time.Duration // until which the handheld keeps its channel
 	// meetingTime is the length of the present or the latest meeting without links, or 0 if there was none since the last path to a drone.
@@ -92,6 +94,7 @@ func (r *Roamer) FollowMove(channel uint8, delay time.Duration) bool {
 
 func (r *Roamer) endMeeting(endTime time.Duration, sweep uint8) {
 	r.isMeeting, r.calledCount, r.scanIndex, r.stayTime, r.deadline = false, 1, 0, endTime, endTime
+	r.sweepCount++
 	for _, channel := range r.radio.Channels {
 		if channel.HasRadarDetection && sweep == shortSweep {
 			r.calledCount++
@@ -141,7 +144,8 @@ func (r *Roamer) stayForCompanions(now time.Duration) bool {
 		r.isExtended, r.stayTime = true, now+(linkedMeetingFactor-1)*r.meetingTime
 	case r.isMeeting || r.calledCount == 0 && r.companions.HasLinks(): // also when their path to a drone has ended
 		sweep := uint8(fullSweep)
-		if r.companions.HasLinks() && r.environment.Random.IntN(fullSweepPeriod) > 0 {
+		isFullDue := r.isMeeting && (r.sweepCount < fullSweepPeriod || (r.sweepCount+1)%fullSweepPeriod == 0) // a lost gateway avoids radar channels
+		if r.companions.HasLinks() && !isFullDue {
 			sweep = shortSweep
 		}
 		r.companions.AnnounceMove(sweep, moveDelay)

@@ -77,14 +77,16 @@ func getAddedLossDB(motion *predict.Motion, client *Client, now time.Duration) f
 func (s *Server) measureClients(now time.Duration) {
 	s.clientSNRDB, s.clientDistanceM = math.Inf(1), 0
 	s.measurePaths(now)
+	sumDB, clientCount := 0.0, 0.0
 	s.neighborhood.ListClients(func(client Client) {
 		if client.PowerDBm != 0 { // a limit of the radiated power allows more to the smaller antenna
 			s.uplinkGainDB = float64(client.PowerDBm) - s.radio.getPowerDBm(s.channel, reach{})
 		}
 		snrDB := s.getDownlinkSNR(client.SignalDBm) - getAddedLossDB(s.neighborhood.GetMotion(), &client, now)
-		s.clientSNRDB = min(s.clientSNRDB, snrDB)
+		s.clientSNRDB, sumDB, clientCount = min(s.clientSNRDB, snrDB), sumDB+snrDB, clientCount+1
 		s.clientDistanceM = max(s.clientDistanceM, getCoveredDistance(s.neighborhood.GetMotion(), client.Motion, s.channel, snrDB, now))
 	})
+	s.meanClientSNRDB = sumDB / max(clientCount, 1)
 }
 
 // ObserveCaller takes the signal level of a handheld's unauthenticated request for a link, and extends the reach if that needs it.
@@ -121,6 +123,9 @@ func (s *Server) updateReach(now time.Duration) {
 		snrDB, distanceM = min(snrDB, s.callerSNRDB), max(distanceM, getMaxDistance(s.channel, s.callerSNRDB))
 	}
 	selected := reach{backoffDB: getBackoffDB(snrDB, s.transmitFraction), coverageClass: getCoverageClass(distanceM)}
+	if !s.radio.HasDronePaths {
+		selected.rateMask = getDroneRateMask(s.meanClientSNRDB)
+	}
 	if s.boostEndTime != mesh.Never {
 		selected.backoffDB = 0
 	}

@@ -32,6 +32,16 @@ func getRateMask(snrDB float64, isFallback bool) uint8 {
 	return mask &^ (1<<findFastestMCS(snrDB-slowMarginDB) - 1)
 }
 
+// getDroneRateMask returns the mask of a drone whose clients have meanSNRDB at its full power, or 0 for all rates. Rate control
+// accepts a loss of half the frames for twice the rate, which in a weak cell only adds retries of short frames.
+func getDroneRateMask(meanSNRDB float64) uint8 {
+	const maxMeanSNRDB, slowRates = 16, 0b11
+	if meanSNRDB > 0 && meanSNRDB < maxMeanSNRDB {
+		return slowRates
+	}
+	return 0
+}
+
 // getMaxBulkWindow returns reach.maxBulkWindowSlots. On a weak link most failures are due to the short frames of distant drones, and a
 // doubled window only leaves the gaps between them unused. On a busy channel they are due to other uploads, which need it. See journal/ruins.md.
 func getMaxBulkWindow(snrDB float64, busyPercent uint8) uint16 {

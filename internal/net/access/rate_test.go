@@ -77,3 +77,12 @@ func TestBulkWindowIsNarrowOnlyOnAWeakLinkToAQuietCell(t *testing.T) {
 	assert.Zero(t, getMaxBulkWindow(6, 80))
 	assert.Zero(t, getMaxBulkWindow(20, 25))
 }
+
+func TestOnlyAWeakCellLimitsItsDroneAndToleratesLongerSilence(t *testing.T) {
+	assert.EqualValues(t, 0b11, getDroneRateMask(10))
+	assert.Zero(t, getDroneRateMask(20))
+	assert.Zero(t, getDroneRateMask(0))
+	for snrDB, expected := range map[float64]float64{20: 1, fadingSNRDB: 1, 3: 2.5, 0: 2.5} {
+		assert.Equal(t, expected, (&candidate{snrDB: snrDB}).getSilenceFactor(), snrDB)
+	}
+}

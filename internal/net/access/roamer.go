@@ -107,7 +107,7 @@ func (r *Roamer) ObserveBeacon(drone mesh.NodeID, address radio.Address, signalD
 		return
 	}
 	if c := r.table.updateCandidate(drone, r.channel, maxCandidateCount/2, now); c != nil {
-		c.address = address
+		c.address, r.sweepCount = address, 0
 		if c == r.selected && r.state == stateJoining && r.channel.HasRadarDetection { // the drone is loud only now
 			r.solicitationTime = now
 		}

@@ -63,6 +63,7 @@ type Server struct {
 	reach reach
 	// The downlinks at full power to the weakest client, and to the weakest handheld that has asked for a link, which counts until callerEndTime.
 	clientSNRDB, callerSNRDB float64
+	meanClientSNRDB          float64       // of the same downlinks; 0 without a client
 	uplinkGainDB             float64       // by which the latest client's power exceeds this drone's full power
 	clientDistanceM          float64       // of the farthest client
 	boostEndTime             time.Duration // mesh.Never unless a beacon has raised the power
