@@ -126,6 +126,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Disk reads of requests, and what counts as read](disk-reads.md)
 - [Absent peers must not fill the send buffer](absent-peers.md)
 - [Field mode](field-mode.md)
+- [Planning a mission](planning.md)
 
 ## Interfaces
 

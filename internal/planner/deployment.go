@@ -35,7 +35,7 @@ type deployment struct {
 	estimate capacity.Estimate
 	// areaHoleShare is the part of the area that no drone covers, and holeShare that or the part of the rescuers, whichever is more.
 	areaHoleShare, holeShare float64
-	cutOffCount              int
+	hasReliableMesh          bool
 }
 
 // evaluateStations returns nil if two of stations are too close to each other.
@@ -45,7 +45,7 @@ func (m *mission) evaluateStations(stations []geo.Point, channels channelSet) *d
 	}
 	layout := capacity.Layout{Stations: stations, Users: m.users, CommandPost: m.commandPost, Profile: channels.model.GetProfile(), GroundLossDB: m.request.GroundLossDB}
 	d := &deployment{mission: m, channels: channels, network: capacity.NewNetwork(layout)}
-	d.estimate, d.cutOffCount = d.network.EstimateLoad(m.load), d.network.CountCutOffDrones()
+	d.estimate, d.hasReliableMesh = d.network.EstimateLoad(m.load), d.network.HasReliableMesh()
 	var holeCount, uncoveredCount float64
 	for _, sample := range m.area.Samples {
 		if d.network.CountDronesInReach(sample) == 0 {
@@ -62,14 +62,16 @@ func (m *mission) evaluateStations(stations []geo.Point, channels channelSet) *d
 	return d
 }
 
-func (d *deployment) hasCoverage() bool { return d.cutOffCount == 0 && d.holeShare <= maxHoleShare }
+func (d *deployment) hasCoverage() bool {
+	return d.hasReliableMesh && d.holeShare <= maxHoleShare && d.network.CountDronesInReach(d.commandPost) > 0
+}
 
 // isSufficient reports whether the load fits even if the estimate is too high by the tolerance. d may be nil.
 func (d *deployment) isSufficient() bool {
 	return d != nil && d.hasCoverage() && d.estimate.Headroom >= 1+tolerance
 }
 
-// isBetter prefers a connected mesh, then coverage, and then capacity.
+// isBetter prefers a reliable mesh, then coverage, and then capacity.
 func (d *deployment) isBetter(earlier *deployment) bool {
 	getScore := func(d *deployment) float64 {
 		if d.channels.hasSharedBand() {
@@ -78,9 +80,11 @@ func (d *deployment) isBetter(earlier *deployment) bool {
 		return d.estimate.Headroom
 	}
 	switch {
-	case d.cutOffCount != earlier.cutOffCount:
-		return d.cutOffCount < earlier.cutOffCount
-	case max(d.holeShare, earlier.holeShare) > maxHoleShare && (d.hasCoverage() != earlier.hasCoverage() || math.Abs(d.holeShare-earlier.holeShare) > maxHoleShare):
+	case d.hasReliableMesh != earlier.hasReliableMesh:
+		return d.hasReliableMesh
+	case d.hasCoverage() != earlier.hasCoverage():
+		return d.hasCoverage()
+	case math.Abs(d.holeShare-earlier.holeShare) > maxHoleShare:
 		return d.holeShare < earlier.holeShare
 	}
 	return getScore(d) > minGain*getScore(earlier)

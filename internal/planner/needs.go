@@ -21,7 +21,7 @@ type site struct {
 // and not for the plan's random ones. The shares are scaled to agree with the plan's headroom.
 func (p *Plan) findNeeds() (usages []float64, sites []site) {
 	network, teamedCount := *p.network, 0.0
-	network.Users = listUsers(slices.DeleteFunc(slices.Clone(p.groups), func(g group) bool {
+	network.Users = listUsers(p.area, slices.DeleteFunc(slices.Clone(p.groups), func(g group) bool {
 		if g.kind == kindTeam {
 			teamedCount += float64(g.count)
 		}

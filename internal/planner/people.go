@@ -6,6 +6,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/planner/area"
 	"github.com/vuhara/swarmnet/internal/planner/capacity"
+	"github.com/vuhara/swarmnet/internal/testbed/model/scenario"
 )
 
 // The rescuers outside the crowds are in teams, as in the reference scenarios. One of staffDivisor works at the command post.
@@ -42,11 +43,15 @@ func createTeams(a *area.Area, commandPost geo.Point, rescuerCount int) (groups 
 	return groups
 }
 
-func listUsers(groups []group) (users []capacity.User) {
+// listUsers keeps the teams within the bounding box of a, as the scenario does.
+func listUsers(a *area.Area, groups []group) (users []capacity.User) {
 	for _, g := range groups {
 		pointCount := (g.count + rescuersPerPoint - 1) / rescuersPerPoint
 		count := float64(g.count) / float64(pointCount)
 		for _, position := range spreadOverDisc(g.center, g.radiusM, pointCount) {
+			if g.kind == kindTeam {
+				position = scenario.Region{0, 0, a.Size.X, a.Size.Y}.Clamp(position)
+			}
 			users = append(users, capacity.User{Position: position, Count: count, JobWeight: count * g.jobWeight, MessageWeight: count * g.messageWeight})
 		}
 	}

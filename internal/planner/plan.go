@@ -91,7 +91,7 @@ func newMission(r *Request) (m *mission, err error) {
 		m.crowds, teamedCount = append(m.crowds, group{kindCrowd, center, crowd.RadiusM, crowd.Rescuers, crowd.LoadFactor, crowd.LoadFactor}), teamedCount-crowd.Rescuers
 	}
 	m.groups = append(m.crowds[:len(m.crowds):len(m.crowds)], createTeams(m.area, m.commandPost, teamedCount)...)
-	m.users = listUsers(m.groups)
+	m.users = listUsers(m.area, m.groups)
 	m.load = capacity.Load{JobsPerS: r.Load.JobsPerS, MessagesPerS: r.Load.MessagesPerS, UploadBytes: 1000 * r.Load.UploadKB, WorkS: r.Load.WorkMS / 1000 / float64(r.Fleet.Cores)}
 	return m, nil
 }

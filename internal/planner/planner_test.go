@@ -93,7 +93,9 @@ func TestCrowdAttractsStations(t *testing.T) {
 }
 
 func TestSmallFleetLeavesHolesAndThePlanNamesOneThatSuffices(t *testing.T) {
-	keys := map[string]string{"area": `{center: "39.74, -105.51", width_m: 12000, height_m: 6000}`, "fleet": "{drones_in_air: 3, flight_minutes: 60}"}
+	keys := map[string]string{
+		"area": `{center: "39.74, -105.51", width_m: 12000, height_m: 6000}`, "fleet": "{drones_in_air: 3, flight_minutes: 60}", "load": "{rescuers: 150, jobs_per_s: 0.1, messages_per_s: 1}",
+	}
 	p := requirePlan(t, keys)
 	assert.Equal(t, DoesNotFit, p.GetVerdict())
 	assert.Contains(t, p.ListProblems()[0], "has no drone in reach")
@@ -133,6 +135,12 @@ func TestStationsFormPairsWhereTheMeshIsWeak(t *testing.T) {
 	for pair := range slices.Chunk(p.network.Stations[:18], 2) {
 		assert.InDelta(t, pairSeparationM, pair[0].Distance(pair[1]), 0.01)
 	}
+}
+
+func TestCommandPostBeyondTheAreaNeedsADroneInReach(t *testing.T) {
+	p := requirePlan(t, map[string]string{"command_post": `"39.74, -105.555"`, "ground_loss_db": "3"})
+	assert.Equal(t, DoesNotFit, p.GetVerdict())
+	assert.Contains(t, fmt.Sprint(p.ListProblems()), "The command post has no drone in reach")
 }
 
 func TestDroneServesALimitedNumberOfHandhelds(t *testing.T) {

@@ -36,7 +36,7 @@ var resourceNames = map[capacity.Resource]string{
 // Fact is one line of a plan's description.
 type Fact struct{ Subject, Text string }
 
-// GetVerdict also counts holes, a split mesh and stations that no aircraft can hold against the load.
+// GetVerdict also counts holes, an unreliable mesh and stations that no aircraft can hold against the load.
 func (p *Plan) GetVerdict() Verdict {
 	switch {
 	case !p.hasCoverage() || len(p.listUnreachableStations()) > 0 || p.estimate.Headroom < 1-tolerance:
@@ -71,8 +71,11 @@ func (p *Plan) ListProblems() (problems []string) {
 	} else if p.holeShare > maxHoleShare {
 		addProblem("%.1f%% of the rescuers have no drone in reach, or only drones that already serve %d handhelds.", 100*p.holeShare, capacity.MaxClientCount)
 	}
-	if p.cutOffCount > 0 {
-		addProblem("The mesh is split, with %s out of range of d0 and the drones that it reaches.", fold.FormatCount(p.cutOffCount, "drone"))
+	if p.network.CountDronesInReach(p.commandPost) == 0 {
+		addProblem("The command post has no drone in reach. Stations are only above the area, which may need to include it.")
+	}
+	if !p.hasReliableMesh {
+		addProblem("The stations are too far apart. Some have no good path to the others, or only one, which a blockage or a lost drone cuts.")
 	}
 	if p.estimate.Headroom < 1+tolerance {
 		addProblem("The swarm carries about %.0f%% of the load. The estimate may be off by %.0f%%; simulate the scenario to check it.", 100*p.estimate.Headroom, 100*tolerance)

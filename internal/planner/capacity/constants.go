@@ -8,7 +8,9 @@ const (
 	meshLimit      = 0.58
 	// The mesh sustains half as much with meshHalvingCount drones, for their beacons and the delays of long paths.
 	meshHalvingCount = 160
-	// thirdRadioGain applies beyond the third radio's rate, because copies and messages then wait in separate queues.
+	// narrowMeshFactor applies to the rate of a mesh of 20 MHz, whose frames need RTS and are short.
+	narrowMeshFactor = 0.5
+	// thirdRadioGain applies to a third radio beside a wide mesh, because copies and messages then wait in separate queues.
 	thirdRadioGain = 1.55
 
 	// A link's goodput, with its collisions and retries, is the rate of an SNR that is lower by these factors.

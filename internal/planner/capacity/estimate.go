@@ -130,10 +130,17 @@ func (e *estimator) getCopyTime(user User, server int) (leastS float64, isOnAcce
 
 func (e *estimator) getMeshBytesPerS(distanceM float64) float64 {
 	getRate := func(channel *hardware.Channel) float64 {
-		return getBytesPerS(channel, e.getSNR(channel, drone, drone, distanceM)/meshMargin)
+		bytesPerS := getBytesPerS(channel, e.getSNR(channel, drone, drone, distanceM)/meshMargin)
+		if len(channel.Numbers) == 1 {
+			return narrowMeshFactor * bytesPerS
+		}
+		return bytesPerS
 	}
-	if e.third == nil {
+	switch {
+	case e.third == nil:
 		return getRate(e.mesh)
+	case len(e.mesh.Numbers) == 1:
+		return getRate(e.mesh) + getRate(e.third)
 	}
 	return thirdRadioGain * (getRate(e.mesh) + getRate(e.third))
 }

@@ -1,11 +1,15 @@
 package capacity
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/internal/base/geo"
+	"github.com/vuhara/swarmnet/internal/net/radio"
 	"github.com/vuhara/swarmnet/internal/testbed/model/wifi/hardware"
 )
 
@@ -50,7 +54,33 @@ func TestCapacityDoesNotDependOnTheScaleOfTheLoad(t *testing.T) {
 
 func TestSwarmThatReachesNobodyCarriesNothing(t *testing.T) {
 	network := newGrid("two_radio", 50_000, 0)
-	assert.Equal(t, 24, network.CountCutOffDrones())
+	assert.False(t, network.HasReliableMesh())
 	assert.Zero(t, network.EstimateLoad(ordinaryLoad).Headroom)
-	assert.Zero(t, newGrid("two_radio", 1000, 0).CountCutOffDrones())
+}
+
+func TestMeshIsReliableIfItSurvivesTheLossOfAnyDrone(t *testing.T) {
+	outcomeCounts := map[bool]int{}
+	for seed := range uint64(500) {
+		random, network := rand.New(rand.NewPCG(seed, 0)), Network{Layout: Layout{Profile: hardware.GetProfile("two_radio")}}
+		rangeM := network.Profile[network.Profile.FindRole(radio.RoleMesh)].GetRangeM(drone, drone, meshLinkMarginDB)
+		for range 3 + random.IntN(10) {
+			network.Stations = append(network.Stations, geo.Point{X: 2.5 * random.Float64(), Y: random.Float64()}.Scale(rangeM))
+		}
+		expected := true
+		for lost := range network.Stations {
+			others := slices.Delete(slices.Clone(network.Stations), lost, lost+1)
+			reached := []geo.Point{others[0]}
+			for index := 0; index < len(reached); index++ {
+				for _, other := range others {
+					if other.Distance(reached[index]) <= rangeM && !slices.Contains(reached, other) {
+						reached = append(reached, other)
+					}
+				}
+			}
+			expected = expected && len(reached) == len(others)
+		}
+		require.Equal(t, expected, network.HasReliableMesh(), seed)
+		outcomeCounts[expected]++
+	}
+	assert.Greater(t, min(outcomeCounts[true], outcomeCounts[false]), 50)
 }

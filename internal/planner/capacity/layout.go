@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	// reachMarginDB is what the slowest rate needs, with its retries, for a link to count as coverage.
-	reachMarginDB = 3
+	// A link counts with these margins above the slowest rate. A path through the mesh needs all of its links at once, and with
+	// less than meshLinkMarginDB, sparse swarms were late even without load.
+	accessLinkMarginDB, meshLinkMarginDB = 3, 9
 	// maxAccessDistanceM is the reach of the access radios' coverage class.
 	maxAccessDistanceM = 6 * radio.CoverageClassM
 )
@@ -66,7 +67,7 @@ func NewNetwork(layout Layout) *Network {
 	n := &Network{Layout: layout}
 	for _, index := range access.ForecastChannels(layout.Stations, infos) {
 		n.Channels = append(n.Channels, channels[index])
-		n.ReachesM = append(n.ReachesM, min(maxAccessDistanceM, channels[index].GetRangeM(drone, handheld, n.GroundLossDB+reachMarginDB)))
+		n.ReachesM = append(n.ReachesM, min(maxAccessDistanceM, channels[index].GetRangeM(drone, handheld, n.GroundLossDB+accessLinkMarginDB)))
 	}
 	return n
 }
@@ -90,19 +91,31 @@ func (n *Network) CountDronesInReach(position geo.Point) (count int) {
 	return count
 }
 
-// CountCutOffDrones returns the number of drones that have no path to the first one.
-func (n *Network) CountCutOffDrones() int {
-	rangeM := n.Profile[n.Profile.FindRole(radio.RoleMesh)].GetRangeM(drone, drone, reachMarginDB)
-	stations, reachedCount := slices.Clone(n.Stations), 1
-	for index := 0; index < reachedCount; index++ {
-		for other := reachedCount; other < len(stations); other++ {
-			if stations[index].Distance(stations[other]) <= rangeM {
-				stations[reachedCount], stations[other] = stations[other], stations[reachedCount]
-				reachedCount++
+// HasReliableMesh reports whether the drones stay connected without any one of them. Otherwise a blocked link has no detour,
+// which makes over 1% of the messages late at any load, and a lost drone splits the swarm.
+func (n *Network) HasReliableMesh() bool {
+	rangeM := n.Profile[n.Profile.FindRole(radio.RoleMesh)].GetRangeM(drone, drone, meshLinkMarginDB)
+	// A depth-first search finds a cut vertex as the parent of a subtree that has no link to a drone above that parent.
+	depths, hasCutVertex := make([]int, len(n.Stations)), false
+	var visitDrone func(index, depth int) (highest int)
+	visitDrone = func(index, depth int) (highest int) {
+		depths[index], highest = depth, depth
+		childCount := 0
+		for other, station := range n.Stations {
+			switch {
+			case station.Distance(n.Stations[index]) > rangeM:
+			case depths[other] > 0:
+				highest = min(highest, depths[other])
+			default:
+				reached := visitDrone(other, depth+1)
+				childCount++
+				highest, hasCutVertex = min(highest, reached), hasCutVertex || reached >= depth && (index != 0 || childCount > 1)
 			}
 		}
+		return highest
 	}
-	return len(stations) - reachedCount
+	visitDrone(0, 1)
+	return !hasCutVertex && !slices.Contains(depths, 0)
 }
 
 // getBytesPerS returns the rate of a link with snr on channel. It interpolates between the rates, as the fading does.
