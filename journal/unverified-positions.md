@@ -36,3 +36,11 @@ An MJPEG link counted as idle until its pauses drifted away from the frames' end
 whole blocks a false lag for its first frames, so such pauses count as exact evidence. Reconnecting every few seconds would bound the lag for every camera, but loses frames; I did not try it. Every MJPEG position is marked.
 
 **Size.** No packet type is new. Three duration constants are: the two assumed delays, for "an uncertainty covers each unverified input", and the tolerance of a file's two times. `zoneOffsetStep` also exists in package thermal now.
+
+## Rules for delays and gimbals
+
+- Without answers to `TIMESYNC`, the drone assumes that up to 3 s of delay exist from the start, and takes a slewed or slow clock for a delay.
+- If the round trips are slow and the timestamps show no delay, it cannot tell which direction is slow. Half of a round trip then counts toward the limit of 1.5 s, and all of it toward the 5 s and the uncertainty.
+- A gimbal and the autopilot's relay of it count as one. A message is requested again if it arrives at a third of the needed rate or less.
+- An MJPEG stream has no timestamps, so its lag is bounded only while the bit rate is well below the link's and the frames arrive one at a time.
+- The frames that a recording already has when the drone first reads it, and the images of an interval that a clock repeats, have no known time.
