@@ -40,6 +40,23 @@ Two first ideas were wrong:
 - *An outdated drone advertises that it refuses work, so that Wi-Fi handhelds leave it.* That penalty equals the one for a drone on an island, so a handheld could have preferred a drone that
   cannot deliver its mayday. Scans are worth less than that.
 
+## A bulletin at the peak load
+
+The first test at full size, on `wifi.yaml` for 12 s with seed 4801 and a raise after 1 s, collapsed the mesh. My guesses were the survey and the later formats. Separate runs showed that any bulletin did it,
+even one that changed nothing: each node compared its set with every neighbor at once, three times for each handheld, all in the urgent class. The mesh had not recovered 10 s later.
+
+A node now sends a few new bulletins unasked to the neighbors that had all earlier ones, between drones only over flood links. The confirming comparisons follow at random times within 30 s, or 2 s on a flood link.
+
+| Run | Packets of comparisons in the first second | Nodes that have it by then | Jobs on time | Messages delivered within the run, of 59,676 | Urgent p99 |
+|---|---|---|---|---|---|
+| Only a survey | 588, of other protocols | | 97.96% | 49,527 | 935 ms |
+| A bulletin, before | 13,891 | 2,570 | 82.69% | 23,058 | 1,395 ms |
+| A bulletin, announced | 647 | 2,650 | 98.06% | 46,229 | 427 ms |
+| A raise to the later formats, announced | 622 | 2,649 | 97.96% | 44,842 | 395 ms |
+
+These runs are of commit 80cb46eb, on which that load exceeded the mesh's capacity for messages anyway. New group keys still take the old path, because maydays wait for them. So revoking a *handheld* at the peak load
+still costs such a burst, and also 48 KB for each device. That was not measured.
+
 ## The survey
 
 A handheld asks each member end to end, 50 a second. Versions in beacons or registrations would cost bytes all the time for a question that is asked once for each release, and would need a table on each drone.

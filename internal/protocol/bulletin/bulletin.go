@@ -4,7 +4,7 @@
 //
 // A node that holds bulletins compares them, by setsync, with each neighbor that is not known to have them all, and sends
 // what that lacks. This is anti-entropy and not a flood, so it also reaches a node that was away. Bulletins are signed,
-// so no node needs to be trusted. A mission without bulletins has no traffic.
+// so no node needs to be trusted. A few new ones are also sent unasked (announcement.go). A mission without bulletins has no traffic.
 package bulletin
 
 import (
@@ -42,11 +42,17 @@ const (
 // Neighborhood is the part of link.Layer that a Replicator uses.
 type Neighborhood interface{ GetNeighbors() []*link.Neighbor }
 
+// Network is the part of route.Router that a Replicator uses.
+type Network interface {
+	mesh.Network
+	IsFloodLink(drone mesh.NodeID) bool
+}
+
 // Config holds the dependencies of a Replicator.
 type Config struct {
 	Environment *mesh.Environment
 	Keyring     *identity.Keyring
-	Network     mesh.Network
+	Network     Network
 	Links       Neighborhood
 	Store       store.Store
 }
@@ -66,6 +72,8 @@ type Replicator struct {
 	stored              map[uint64]bool
 	isStoreDue          bool
 	confirmed           ordered.Map[mesh.Peer, uint64] // the latest version whose bulletins the peer holds
+	postponements       map[mesh.Peer]postponement
+	sources             map[uint64]mesh.NodeID // by ID, of the bulletins that have arrived since the latest addNewEntries
 	nextSyncTime        time.Duration
 	groupKeyTime        time.Duration // when the group key was last up to date
 }
@@ -100,6 +108,7 @@ func NewReplicator(config Config) *Replicator {
 			r.stored[computeID(record.Value)] = true
 		}
 	}
+	r.addNewEntries() // before any link, so that they are not announced
 	config.Network.Handle(mesh.ProtocolBulletin, r.handleDatagram)
 	return r
 }
@@ -144,9 +153,16 @@ func (r *Replicator) checkGroupKey(now time.Duration) {
 func (r *Replicator) addNewEntries() {
 	bulletins := r.config.Keyring.GetBulletins()
 	epoch, keyBulletins := r.config.Keyring.GetKeyBulletins()
-	if len(bulletins) == len(r.entries) && epoch == r.keyEpoch && len(keyBulletins) == len(r.keyEntries) {
+	hasNewKeys := epoch != r.keyEpoch || len(keyBulletins) != len(r.keyEntries)
+	if len(bulletins) == len(r.entries) && !hasNewKeys {
 		return
 	}
+	if hasNewKeys { // maydays wait for them, and each neighbor needs them in its own order
+		r.postponements = nil
+	} else {
+		r.announceBulletins(bulletins[len(r.entries):])
+	}
+	r.sources = nil
 	for _, signed := range bulletins[len(r.entries):] {
 		r.entries = append(r.entries, r.addEntry(identity.KeyBulletin{Signed: signed}))
 		if identity.IsUnknownBulletin(signed) {
@@ -219,7 +235,10 @@ func (r *Replicator) handleDatagram(origin mesh.Peer, payload []byte) {
 		r.syncer.Handle(origin.ID, reader.Rest())
 	case kindBulletins:
 		for isValid := len(payload) <= maxBatchBytes; isValid && reader.More(); {
-			isValid = r.applyBulletin(reader.Bytes())
+			signed, previousCount := reader.Bytes(), len(r.config.Keyring.GetBulletins())
+			if isValid = r.applyBulletin(signed); len(r.config.Keyring.GetBulletins()) > previousCount {
+				r.recordSource(signed, origin.ID)
+			}
 		}
 	default:
 		r.config.Environment.CountUnreadable("bulletin_invalid")

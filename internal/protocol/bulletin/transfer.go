@@ -51,7 +51,7 @@ func (r *Replicator) newSyncer() *setsync.Syncer {
 }
 
 func (r *Replicator) startSync(peer mesh.Peer) {
-	if r.confirmed.Get(peer) != r.version && !r.transfers.Has(peer.ID) {
+	if r.confirmed.Get(peer) != r.version && !r.transfers.Has(peer.ID) && !r.isPostponed(peer) {
 		r.transfers.Set(peer.ID, &transfer{peer: peer, version: r.version, nextBatchAt: r.config.Environment.Clock.Now()})
 		r.syncer.Start(peer.ID, "")
 	}
