@@ -1,6 +1,7 @@
 package route
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -29,6 +30,8 @@ const (
 	// A drone replaces its list at most once in minListInterval, or less often if the swarm would otherwise exceed maxListsPerSecond.
 	// The traffic of a link thus does not grow with the swarm.
 	minListInterval, maxListsPerSecond = 3 * time.Second, 50
+	// The lists of up to minLargeSwarmCount drones fit into one packet.
+	minLargeSwarmCount = 48
 	// listRenewalCount is the number of those intervals after which an unchanged list is flooded again, which repairs any loss.
 	listRenewalCount = 20
 	// recentListAge is the age up to which a newly selected link repeats the urgent lists. It exceeds the time for which a partition
@@ -74,7 +77,11 @@ type updater struct {
 	handleNewContact func(mesh.NodeID)
 
 	isOwnListUrgent bool
-	listTime        time.Duration // before which the own list is replaced only if that is urgent
+	isOwnListDue    bool
+	renewalTime     time.Duration // of the latest renewOwnList
+	renewalFactor   float64       // random, so that the drones of a large swarm do not flood their lists at once
+	random          *rand.Rand
+	growth          *growthMeter  // of the reachable drones
 	urgentListTime  time.Duration // when a list was last flooded as an urgent one
 	buffer          wire.Buffer
 	scratch         []listedLink
@@ -84,7 +91,7 @@ func (u *updater) countEvent(name string) { u.neighbors.environment.Counters[nam
 
 // start replaces the distance vector. The neighbors do so too when they get an update, so a mesh never has both.
 func (u *updater) start(now time.Duration) {
-	u.neighbors.isShared, u.listTime, u.computedTime, u.computeTime = true, now, now, now
+	u.neighbors.isShared, u.isOwnListDue, u.computedTime, u.computeTime = true, true, now, now
 	u.getList(u.routes.self)
 	clear(u.routes.routes)
 	u.routes.changes = nil
@@ -108,10 +115,22 @@ func (u *updater) review(now time.Duration) {
 	for _, n := range u.neighbors.drones {
 		wasFloodLink := n.isFloodLink
 		// The flood link that this one replaces may have failed seconds before that was noticed.
-		if n.isFloodLink = u.isFloodLink(n.id); n.isFloodLink && !wasFloodLink && now-u.urgentListTime <= 2*reviewInterval {
+		if n.isFloodLink = u.isFloodLink(n.id) && (wasFloodLink || !u.isLearningSwarm(now) || u.findDistance(uint16(u.routes.self), uint16(n.id)) != 0); n.isFloodLink && !wasFloodLink && now-u.urgentListTime <= 2*reviewInterval {
 			u.queueListsSince(n, now-recentListAge)
 		}
 	}
+}
+
+// isLearningSwarm reports that the lists of a large swarm are still arriving, as after its start. They fill the channel, and the
+// listed links carry them, so a further link to a reachable drone becomes a flood link only once it is listed.
+func (u *updater) isLearningSwarm(now time.Duration) bool {
+	return now-u.growth.time < settlingTime && u.routes.reachableCount > minLargeSwarmCount
+}
+
+// getListInterval follows the swarm's present size.
+func (u *updater) getListInterval() time.Duration {
+	excess := max(0, time.Duration(u.routes.reachableCount)*time.Second/maxListsPerSecond-minListInterval)
+	return minListInterval + time.Duration(u.renewalFactor*float64(excess))
 }
 
 func (u *updater) isWantedByEitherEnd(n *neighbor, now time.Duration) bool {
@@ -124,7 +143,7 @@ func (u *updater) selectIfWanted(n *neighbor, now time.Duration) {
 		u.topology.updateLinkDistance(n, now)
 		u.selectLink(n, now)
 		if n.isHolding || len(u.routes.held) > 0 {
-			u.listTime = now // the link may be the only detour
+			u.isOwnListDue = true // the link may be the only detour
 		}
 		u.countEvent("route_links_selected")
 	}
@@ -133,9 +152,9 @@ func (u *updater) selectIfWanted(n *neighbor, now time.Duration) {
 func (u *updater) selectLink(n *neighbor, now time.Duration) {
 	n.needsLists, n.isUrgentDue, n.updateTime = !u.routes.isReachable(n.id), true, now-changeInterval
 	u.neighbors.setSelected(n, true)
-	n.isFloodLink = true
+	n.isFloodLink = n.needsLists || !u.isLearningSwarm(now)
 	for origin := range u.lists {
-		if l := &u.lists[origin]; l.isUrgent && now-l.receiveTime < recentListAge {
+		if l := &u.lists[origin]; n.isFloodLink && l.isUrgent && now-l.receiveTime < recentListAge {
 			n.queueList(mesh.NodeID(origin), false)
 		}
 	}
@@ -186,8 +205,10 @@ func (u *updater) queueAllLists(n *neighbor, now time.Duration) {
 // renewOwnList ends the selection of the links that neither end wants, and floods the remaining ones if they have changed.
 // No other step ends a selection, so a link is listed exactly as long as it is tested.
 func (u *updater) renewOwnList(now time.Duration) {
-	interval := max(minListInterval, time.Duration(u.routes.reachableCount)*time.Second/maxListsPerSecond)
-	u.listTime = now + interval
+	interval := u.getListInterval()
+	if u.isOwnListDue, u.renewalTime = false, now; u.renewalFactor == 0 || interval > minListInterval {
+		u.renewalFactor = 0.5 + u.random.Float64()
+	}
 	for _, n := range u.neighbors.linkedDrones {
 		if n.isSelected && !u.isWantedByEitherEnd(n, now) {
 			u.sendUpdate(n, now)
@@ -232,7 +253,7 @@ func (u *updater) floodList(origin mesh.NodeID, l linkList, from *neighbor, now 
 // runTimers sends the updates that are due. An update waits for a delayed one, and has the lists as they are
 // when it is sent, so a slow channel gets fewer updates instead of a queue of outdated ones.
 func (u *updater) runTimers(now time.Duration) {
-	if u.isOwnListUrgent || now >= u.listTime {
+	if u.isOwnListUrgent || u.isOwnListDue || now-u.renewalTime >= u.getListInterval() {
 		u.renewOwnList(now)
 	}
 	if now >= u.computeTime {
