@@ -134,6 +134,13 @@ func (b *broadcaster) IsInCell(id mesh.NodeID) bool {
 	return b.forwarder.neighbors.layer.GetNeighbor(id) != nil
 }
 
+// IsAtCellEdge reports whether the link to the handheld id is among the weakest 4% in open terrain, which lose up to 60% of the broadcasts.
+func (b *broadcaster) IsAtCellEdge(id mesh.NodeID) bool {
+	const maxEdgeBytesPerSecond = 2.75e6
+	n := b.forwarder.neighbors.layer.GetNeighbor(id)
+	return n != nil && n.GetBytesPerSecond() < maxEdgeBytesPerSecond
+}
+
 func (b *broadcaster) sealPacket(protocol mesh.Protocol, payload []byte, isLocal bool) []byte {
 	b.sequence++
 	environment := b.forwarder.environment

@@ -30,6 +30,8 @@ type Broadcaster interface {
 	BroadcastToCell(protocol mesh.Protocol, payload []byte) bool
 	// IsInCell reports whether the client id can hear this drone's broadcasts.
 	IsInCell(id mesh.NodeID) bool
+	// IsAtCellEdge reports whether the client id is so weak that it may lose all broadcasts of a wave.
+	IsAtCellEdge(id mesh.NodeID) bool
 	// GetFloodBytesPerSecond returns the rate of the budget, or 0 if the channel is not shared.
 	GetFloodBytesPerSecond() float64
 	// IsFloodLink reports whether the link to the drone id belongs to a sparse set that connects all drones.

@@ -23,6 +23,7 @@ type lineBroadcaster struct {
 	self      mesh.Peer
 	isReached func(mesh.NodeID) bool // nil refuses every broadcast
 	rate      *waveRate              // nil is no limit
+	edge      mesh.NodeID            // for which IsAtCellEdge holds
 }
 
 // waveRate allows all drones together one broadcast per interval, after a burst that is worth burstDuration.
@@ -61,6 +62,8 @@ func (b lineBroadcaster) Broadcast(_ mesh.Protocol, payload []byte) bool {
 func (lineBroadcaster) BroadcastToCell(mesh.Protocol, []byte) bool { return false }
 
 func (lineBroadcaster) IsInCell(id mesh.NodeID) bool { return id != relayedHandheld }
+
+func (b lineBroadcaster) IsAtCellEdge(id mesh.NodeID) bool { return id == b.edge }
 
 func (lineBroadcaster) GetFloodBytesPerSecond() float64 { return testFloodBytesPerSecond }
 
@@ -158,5 +161,16 @@ func TestRelayedHandheldGetsABroadcastEntryInAUnicastAtOnce(t *testing.T) {
 	}
 	sent := s.publishEntry(1, PriorityMayday, 200, false)
 	s.waitUntil(100*time.Millisecond, "the handheld has it", func() bool { return s.handhelds[relayedHandheld.Index()].hasReceived(sent.ID) })
+	require.Equal(t, uint64(1), s.sumCounter("all_hands_deliveries"))
+}
+
+func TestHandheldAtTheCellEdgeGetsABroadcastEntryInAUnicastAtOnce(t *testing.T) {
+	edge := h(9)
+	s := newLine(t, 6, 18, 0)
+	for _, drone := range s.drones {
+		drone.broadcaster = lineBroadcaster{swarm: s, self: drone.environment.Self, isReached: func(id mesh.NodeID) bool { return id != edge }, edge: edge}
+	}
+	sent := s.publishEntry(1, PriorityMayday, 200, false)
+	s.waitUntil(100*time.Millisecond, "the handheld has it", func() bool { return s.handhelds[edge.Index()].hasReceived(sent.ID) })
 	require.Equal(t, uint64(1), s.sumCounter("all_hands_deliveries"))
 }

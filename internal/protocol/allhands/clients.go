@@ -51,9 +51,13 @@ func (l *Log) updateClients() {
 
 // pushToClients delivers the new entry e, unless this drone broadcasts it to them, and schedules the offers that repair a loss.
 func (l *Log) pushToClients(e *entry, isBroadcast bool) {
+	var weakest []mesh.NodeID
+	if isBroadcast && l.broadcaster != nil && l.isExpeditedEntry(e) {
+		weakest = l.listWeakestClients()
+	}
 	for id, current := range l.clients.All() {
 		if e.pending.Has(id) {
-			if !isBroadcast || l.broadcaster == nil || !l.broadcaster.IsInCell(id) {
+			if !isBroadcast || l.broadcaster == nil || !l.broadcaster.IsInCell(id) || slices.Contains(weakest, id) {
 				l.queueEntry(id, e, 0)
 			}
 			if len(current.remaining) == 0 {
@@ -62,6 +66,23 @@ func (l *Log) pushToClients(e *entry, isBroadcast bool) {
 			}
 		}
 	}
+}
+
+// listWeakestClients returns the few clients at the cell's edge, which would often wait a second for the offer.
+// The radio repeats a unicast. See journal/urgent-tail.md.
+func (l *Log) listWeakestClients() (weakest []mesh.NodeID) {
+	const maxWeakCount = 8
+	var links []mesh.Link
+	for id := range l.clients.All() {
+		if link, isLinked := l.network.GetLink(id); isLinked && l.broadcaster.IsAtCellEdge(id) {
+			links = append(links, link)
+		}
+	}
+	slices.SortStableFunc(links, func(a, b mesh.Link) int { return cmp.Compare(a.BytesPerSecond, b.BytesPerSecond) })
+	for _, link := range links[:min(len(links), maxWeakCount)] {
+		weakest = append(weakest, link.Peer.ID)
+	}
+	return weakest
 }
 
 // offerPage continues or begins a pass. A pass ends early if a page brought no receipt, as when the client's inbox is full.
