@@ -72,7 +72,24 @@ func (m Mayday) GetFullText() string {
 // CoTTypeCasevac is the Marker.CoTType of a request to evacuate casualties.
 const CoTTypeCasevac = "b-r-f-h-c"
 
-// Marker places, moves or deletes a point on the map. Of the Markers of a UID, the highest Version holds.
+// MaxOutlineCorners is the limit of an Outline.
+const MaxOutlineCorners = 500
+
+// Outline is a polygon. As in GeoJSON, a corner is a longitude and a latitude. The last one need not repeat the first.
+type Outline [][2]float64
+
+// Validate returns an error for too few or too many corners, or for one that is out of range.
+func (o Outline) Validate() (err error) {
+	if len(o) < 3 || len(o) > MaxOutlineCorners {
+		return fmt.Errorf("outline has %d corners, expected 3 to %d", len(o), MaxOutlineCorners)
+	}
+	for index := 0; err == nil && index < len(o); index++ {
+		err = Position{Latitude: o[index][1], Longitude: o[index][0]}.Validate()
+	}
+	return err
+}
+
+// Marker places, moves or deletes a point or a sector on the map. Of the Markers of a UID, the highest Version holds.
 type Marker struct {
 	UID      string    `json:"uid"`
 	Deleted  bool      `json:"deleted,omitempty"`
@@ -83,6 +100,10 @@ type Marker struct {
 	CoTType  string    `json:"cot_type,omitempty"` // Cursor-on-Target type, such as "b-m-p-s-m"
 	Color    string    `json:"color,omitempty"`    // TAK's signed decimal ARGB value
 	Icon     string    `json:"icon,omitempty"`     // TAK's icon set path
+	// Outline makes the marker a sector. Position is then where its name is shown.
+	Outline Outline `json:"outline,omitempty"`
+	// Operator names the person at a command post who has made the edit.
+	Operator string `json:"operator,omitempty"`
 	// Fields holds the lines of a CASEVAC request by their Cursor-on-Target names. Remarks repeats them as text.
 	Fields map[string]string `json:"fields,omitempty"`
 	// Patients holds the fields of each injury report of a CASEVAC request.

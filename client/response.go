@@ -45,6 +45,8 @@ type Response struct {
 	AssigneeAddress string  `json:"assignee_address,omitempty"`
 	Text            string  `json:"text,omitempty"` // the command post's answer
 	Verdict         Verdict `json:"verdict,omitempty"`
+	// Operator names the person at the command post, as that person has entered it.
+	Operator string `json:"operator,omitempty"`
 	// RequestDigest identifies the HTTP request that caused the response, if that had an idempotency key.
 	RequestDigest string `json:"request_digest,omitempty"`
 	// IsUpdate marks a response that is no action: it only tells the assignee that the fields below have changed.

@@ -146,6 +146,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [A mayday whose records are all damaged](lost-maydays.md)
 - [Bounding a rescuer's mission log, and reports for an idle phone](log-retention.md)
 - [The offline map: file format, import, hazards and the team's ground](offline-map.md)
+- [Sectors and tasks on the mission log](sectors-and-tasks.md)
 - [Findings: probability, batches and the review grid](finding-triage.md)
 - [Ranking findings by their recurrence](recurrence.md)
 - [A new command post catches up](command-post-catch-up.md)

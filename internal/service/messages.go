@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/mission/replica"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/store"
@@ -144,6 +145,17 @@ func (u User) getMessage(id string) (message.Status, error) {
 		return status, fmt.Errorf("message %q %w in the outbox of %s", id, ErrNotFound, u.member.ID)
 	}
 	return status, err
+}
+
+// IsAwaitingPosts reports whether the outbox has the message id, and no receipt of a command post for it.
+func (o *Outbox) IsAwaitingPosts(ctx context.Context, id string) (bool, error) {
+	status, err := readOnLoop(ctx, o.handheld, func() (message.Status, error) { return o.member.Messages.ReadStatus(id) })
+	if errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrCorrupt) {
+		return false, nil
+	}
+	return err == nil && !slices.ContainsFunc(o.handheld.GetRoster().ListCommandPosts(), func(post mesh.NodeID) bool {
+		return slices.Contains(status.Audience, post) && !slices.Contains(status.Undelivered, post)
+	}), err
 }
 
 func (o *Outbox) readMessageStatus(id string) (message.Status, error) {

@@ -82,6 +82,7 @@ test("pins, sounds and locates a long mayday without a position, and an urgent m
   await expectText(page.locator("#tooltip"), MARKUP);
 
   const phone = await openConsole(swarm, PHONE);
+  await pressButton(phone, "Diagnostics");
   await phone.locator("#charts").scrollIntoViewIfNeeded();
   await expectUncovered(getPinned(phone).getByText("Mayday from h3"));
   await checkLayout(phone, "console-phone");

@@ -1,4 +1,4 @@
-// The map in field mode: from the operator's file through an export to a phone, across a partition and a crash. field.test.js runs it.
+// The map and tasks in field mode: from the operator's file through an export to a phone, across a partition and a crash. field.test.js runs it.
 
 import assert from "node:assert/strict";
 import { statSync, truncateSync, writeFileSync } from "node:fs";
@@ -59,6 +59,41 @@ test("a hazard that is marked during a partition outlasts a crash and reaches ev
   await sender.reload();
   await waitUntil("the map has loaded", () => hasColor(sender, getLandmark(ORIGIN), LANDMARK_COLOR));
   for (const page of [sender, post]) await waitUntil("the hazard is removed", async () => !await hasHazard(page, position));
+});
+
+test("a task and its answers outlast a partition, a crash and an empty disk", async () => {
+  const [rescuer, post] = [await openMap("h1"), await openConsole(swarm.getEndpoint("h2"), { ...DESKTOP, ignoreHTTPSErrors: true })];
+  const ring = [[0, 0], [400, 0], [400, 400]].map((offset) => movePosition(ORIGIN, ...offset)).map(({ latitude, longitude }) => [longitude, latitude]);
+  await expectText(post.locator("#teams"), "Team north");
+  await post.setInputFiles("#sector-file", { name: "b.json", mimeType: "application/json", buffer: Buffer.from(JSON.stringify({ type: "Polygon", coordinates: [ring] })) });
+  await pressButton(post.getByRole("alertdialog"), "OK");
+  await pressButton(post.locator("#sectors"), "A");
+  await swarm.killNode("h0");
+  await post.getByLabel("Assign to a rescuer or team").fill("north");
+  await pressButton(post, "Assign Team north");
+  await pressButton(rescuer.locator(".banner", { hasText: "New task" }), "Open");
+
+  swarm.signalDrones("SIGSTOP");
+  await expectText(rescuer.locator("#coverage"), "No drone");
+  await pressButton(rescuer.locator("#alert-list"), "Done");
+  await expectText(rescuer, "No command post has confirmed this answer yet.");
+  await swarm.killNode("h1");
+  await swarm.startHandheld("h1");
+  await rescuer.reload();
+  await expectText(rescuer, "No command post has confirmed this answer yet.");
+  await expectText(post.locator("#sectors"), "Not yet accepted");
+  await expectText(post.locator("#teams"), "contact unknown");
+  swarm.signalDrones("SIGCONT");
+  await expectText(post.locator("#sectors"), "Done");
+  await expectNoText(rescuer, "No command post has confirmed");
+
+  await swarm.startHandheld("h0");
+  const absent = await openMap("h0");
+  await pressButton(absent, /^Alerts/);
+  await expectText(absent.locator("#alert-list"), "Done · h1");
+  await swarm.restartWithEmptyDisk("h2");
+  const blank = await openConsole(swarm.getEndpoint("h2"), { ...DESKTOP, ignoreHTTPSErrors: true });
+  await expectText(blank.locator("#sectors"), "Done");
 });
 
 test("the team's searched ground outlasts a crash, and a damaged map file costs only the tiles", async () => {

@@ -15,5 +15,5 @@ function runInNamespaces(file) {
 
 const skip = probe.status !== 0 && "needs root, iproute2, certutil and zbarimg";
 test("field mode serves phones and command posts over HTTPS", { skip }, () => runInNamespaces("field-mode.js"));
-test("field mode shows an exported map, and keeps hazards through a partition and a crash", { skip }, () => runInNamespaces("field-map.js"));
+test("field mode shows an exported map, and keeps hazards and tasks through a partition and a crash", { skip }, () => runInNamespaces("field-map.js"));
 test("field mode works with mediamtx and gpsd, which must be installed", { skip }, () => runInNamespaces("field-peers.js"));

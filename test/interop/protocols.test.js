@@ -112,3 +112,21 @@ test("eventsource resumes the inbox without loss or repetition", async (context)
   await waitUntil("the stream resumes", () => texts.length >= 3);
   assert.deepEqual(texts, ["one\r\n\r\nid: 1", "two", "three"]);
 });
+
+test("node-cot exchanges polygons with the command post, and shows a task until its release", async (context) => {
+  const [first, second] = [await connectDevice(context, swarm.takPackagePaths[0], "painter"), await connectDevice(context, swarm.takPackagePaths[1], "searcher")];
+  const ring = [[29.5, -1.5], [29.51, -1.5], [29.51, -1.49], [29.5, -1.5]];
+  const isRing = ({ geometry }) => geometry.type === "Polygon" && String(geometry.coordinates[0].map((corner) => corner.slice(0, 2))) === String(ring);
+  first.send(CoT.from_geojson({ id: "ridge", type: "Feature", properties: { callsign: "Ridge" }, geometry: { type: "Polygon", coordinates: [ring] } }));
+  await second.expect("u-d-f", (feature) => feature.id === "ridge" && feature.properties.callsign === "Ridge" && isRing(feature));
+  const sector = await swarm.awaitIncident("kind=sector");
+  assert.deepEqual([sector.name, sector.marker.outline], ["Ridge", ring.slice(0, 3)]);
+
+  const task = await swarm.request("/v1/console/tasks", { incident: sector.id, assignee: "h1", text: "From the top" });
+  const shown = await second.expect("u-d-f", (feature) => feature.id === `task-${task.id}` && isRing(feature));
+  assert.deepEqual([shown.properties.callsign, shown.properties.remarks, shown.properties.stroke], ["Task: Sector Ridge", "From the top", "#FF00FF"]);
+  await swarm.request(`/v1/console/tasks/${task.id}`, { state: "released" });
+  await second.expect("t-x-d-d", ({ id }) => id === shown.id);
+  await swarm.request(`/v1/console/sectors?id=${sector.id}`, undefined, "DELETE");
+  for (const device of [first, second]) await device.expect("t-x-d-d", ({ id }) => id === "ridge");
+});

@@ -102,6 +102,20 @@ test("shows the offline map, and marks a hazard on it", OPTIONS, async () => {
     (await driver.executeScript(`return (${readMapColor})(arguments[0])`, { position: getLandmark(ORIGIN), scale: 1 })).every((value, index) => Math.abs(value - LANDMARK_COLOR[index]) < 25)));
 });
 
+test("answers a task", OPTIONS, async () => {
+  const { ids: [sector] } = await swarm.request("/v1/console/sectors", { outline: [[29.5, -1.5], [29.51, -1.5], [29.51, -1.49]] });
+  await swarm.request("/v1/console/tasks", { incident: sector, assignee: "h9" });
+  await openPage("/?as=h9");
+  await expectText("#banners", /New task/);
+  await clickButton("Alerts");
+  await findVisible(".answers button:not([aria-disabled])", "On scene");
+  await clickButton("On scene");
+  await waitUntil("the command post has the answer", async () => (await swarm.request("/v1/console/tasks")).tasks[0].state === "on_scene");
+  await clickButton("Map");
+  await expectText("#map-attribution", /Valley/);
+  await checkPage("task");
+});
+
 test("sends a mayday, and decodes the siren for another's", OPTIONS, async () => {
   await openPage("/?as=h5");
   await clickButton("MAYDAY");

@@ -72,6 +72,34 @@ func isWithinLimit(corners []geo.Point) bool {
 	return true
 }
 
+// Share says how much of an area is searched. SearchedM2 includes WeakM2.
+type Share struct {
+	AreaM2     float64 `json:"area_m2"`
+	SearchedM2 float64 `json:"searched_m2"`
+	WeakM2     float64 `json:"weak_m2"`
+}
+
+// Measure counts the cells within a valid outline. It returns the zero value for one that is wider or higher than maxSideM.
+func (m *Map) Measure(origin geo.Origin, outline client.Outline, maxSideM float64) (share Share) {
+	corners := make([]geo.Point, len(outline))
+	for index, corner := range outline {
+		corners[index] = origin.Project(corner[1], corner[0]).Scale(1 / cellM)
+	}
+	getArea := func(word uint64) float64 { return float64(bits.OnesCount64(word)) * cellM * cellM }
+	visitCells(corners, maxSideM, func(key tileKey, row int, word uint64) {
+		share.AreaM2 += getArea(word)
+		if searched := m.searched[key]; searched != nil {
+			word &= searched[row]
+			share.SearchedM2 += getArea(word)
+			if good := m.good[key]; good != nil {
+				word &^= good[row]
+			}
+			share.WeakM2 += getArea(word)
+		}
+	})
+	return share
+}
+
 // Bounds is a rectangle in metres from the origin.
 type Bounds struct{ Left, Bottom, Right, Top float64 }
 

@@ -26,45 +26,37 @@ type tileKey struct{ column, row int }
 // layer marks the cells whose centre lies in one of its polygons.
 type layer map[tileKey]*tile
 
-// fillPolygon takes corners in units of cells.
-func (l layer) fillPolygon(corners []geo.Point) {
-	low, high := corners[0], corners[0]
-	for _, corner := range corners {
-		low, high = geo.Point{X: min(low.X, corner.X), Y: min(low.Y, corner.Y)}, geo.Point{X: max(high.X, corner.X), Y: max(high.Y, corner.Y)}
-	}
-	if max(high.X-low.X, high.Y-low.Y)*cellM > maxFootprintSideM {
+// visitCells calls visit with the cells whose centre lies in a polygon, as the bits of one row of one tile at a time.
+// It takes corners in units of cells, and ignores a polygon that is wider or higher than maxSideM.
+func visitCells(corners []geo.Point, maxSideM float64, visit func(key tileKey, row int, word uint64)) {
+	low, high := geo.GetBounds(corners)
+	if max(high.X-low.X, high.Y-low.Y)*cellM > maxSideM {
 		return
 	}
 	var crossings []float64
 	for row := int(math.Floor(low.Y)); float64(row) < high.Y; row++ {
-		y, previous := float64(row)+0.5, corners[len(corners)-1]
-		crossings = crossings[:0]
-		for _, corner := range corners {
-			if (corner.Y <= y) != (previous.Y <= y) {
-				crossings = append(crossings, corner.X+(y-corner.Y)/(previous.Y-corner.Y)*(previous.X-corner.X))
-			}
-			previous = corner
-		}
-		slices.Sort(crossings)
+		crossings = geo.AppendCrossings(crossings[:0], corners, float64(row)+0.5)
 		for span := range slices.Chunk(crossings, 2) {
-			l.fillRow(row, int(math.Ceil(span[0]-0.5)), int(math.Ceil(span[1]-0.5)))
+			for start, end := int(math.Ceil(span[0]-0.5)), int(math.Ceil(span[1]-0.5)); start < end; {
+				offset := start & (tileSide - 1)
+				count := min(end-start, tileSide-offset)
+				visit(tileKey{start >> tileShift, row >> tileShift}, row&(tileSide-1), (1<<count-1)<<offset)
+				start += count
+			}
 		}
 	}
 }
 
-// fillRow marks the columns from start up to, but not including, end.
-func (l layer) fillRow(row, start, end int) {
-	for start < end {
-		key, offset := tileKey{start >> tileShift, row >> tileShift}, start&(tileSide-1)
-		count := min(end-start, tileSide-offset)
+// fillPolygon takes corners in units of cells.
+func (l layer) fillPolygon(corners []geo.Point) {
+	visitCells(corners, maxFootprintSideM, func(key tileKey, row int, word uint64) {
 		if l[key] == nil && len(l) < maxTileCount {
 			l[key] = &tile{}
 		}
 		if filled := l[key]; filled != nil {
-			filled[row&(tileSide-1)] |= (1<<count - 1) << offset
+			filled[row] |= word
 		}
-		start += count
-	}
+	})
 }
 
 // getTile returns an empty tile for ground that no scan has touched.

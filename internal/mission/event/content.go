@@ -20,6 +20,7 @@ import (
 const (
 	ContentTypePosition = client.ContentTypeInternalPrefix + "position" // a Position
 	ContentTypeUpdate   = client.ContentTypeInternalPrefix + "update"   // a client.Response with no news for its assignee
+	ContentTypeTask     = client.ContentTypeInternalPrefix + "task"     // a fold.TaskChange
 )
 
 // maxKeyRunes bounds Event.Key, and maxKeyBytes with it the keys in a store.
@@ -75,6 +76,8 @@ func Describe(content message.Content) (e Event, body []byte, isEvent bool) {
 		isEvent = decodeInto(body, e.describeResponse) && len(e.Names) > 0 && slices.Contains(Statuses, e.Status)
 	case mediaType == client.ContentTypeCoverage:
 		e.Kind, e.Traits, isEvent = KindGround, Bulk, true
+	case mediaType == ContentTypeTask:
+		e.Kind, isEvent = KindTask, true
 	case mediaType == ContentTypePosition:
 		e.Kind, e.Traits, isEvent = KindPosition, Register, true
 	case content.Urgent && (strings.HasPrefix(mediaType, "text/") && utf8.Valid(body) || strings.HasPrefix(mediaType, "image/")):

@@ -28,6 +28,7 @@ const (
 	KindMarker   Kind = "marker"
 	KindGround   Kind = "ground"   // searched ground
 	KindPosition Kind = "position" // of a person who has an open mayday or urgent message
+	KindTask     Kind = "task"     // one step of an assignment; see fold.TaskChange
 )
 
 // The kinds of status events.

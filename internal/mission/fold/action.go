@@ -16,7 +16,8 @@ const ReferencePrefix = "reference-"
 // Action is a client.Response in the history of an incident.
 type Action struct {
 	MessageID       string                `json:"message_id"`
-	Callsign        string                `json:"callsign"`    // of the command post
+	Callsign        string                `json:"callsign"` // of the command post
+	Operator        string                `json:"operator,omitempty"`
 	MessageIDs      []string              `json:"message_ids"` // those of the incident that the response named
 	Sequence        uint32                `json:"sequence"`
 	Status          client.ResponseStatus `json:"status"`
@@ -102,7 +103,7 @@ func (f *folder) applyActions(record *Incident, roots []*event.Record, isHandled
 		record.Actions = append(record.Actions, Action{
 			MessageID: action.ID.String(), Callsign: f.Roster.GetContact(action.GetAuthor()).Callsign, MessageIDs: namedIDs[action], Sequence: uint32(action.Clock),
 			Status: action.Status, Verdict: action.Verdict, Assignee: action.Assignee, AssigneeAddress: action.AssigneeAddress,
-			Text: body.Text, RequestDigest: body.RequestDigest, SentAt: GetValidTime(action.SentAt),
+			Text: body.Text, Operator: body.Operator, RequestDigest: body.RequestDigest, SentAt: GetValidTime(action.SentAt),
 		})
 		if action == deciding {
 			record.AssignedPosition = getValidPosition(cmp.Or(body.SenderPosition, body.Position))

@@ -18,6 +18,7 @@ const (
 	KindMayday   = "mayday"
 	KindSurvivor = "survivor"
 	KindMarker   = "marker"
+	KindSector   = "sector"  // a marker with an outline
 	KindMessage  = "message" // urgent text or photo
 	// KindReference is an assignment of which no root has arrived.
 	KindReference = "reference"

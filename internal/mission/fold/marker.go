@@ -9,10 +9,20 @@ import (
 	"github.com/vuhara/swarmnet/internal/mission/event"
 )
 
-// MarkerPrefix precedes the UID in the ID of a KindMarker.
+// MarkerPrefix precedes the UID in the ID of a KindMarker or a KindSector.
 const MarkerPrefix = "marker-"
 
-// GetMarker returns the latest state of a KindMarker.
+// IsMarker reports whether the incident is a KindMarker or a KindSector.
+func (i *Incident) IsMarker() bool { return i.Kind == KindMarker || i.Kind == KindSector }
+
+func getValidOutline(outline client.Outline) client.Outline {
+	if outline.Validate() != nil {
+		return nil
+	}
+	return outline
+}
+
+// GetMarker returns the latest state of an incident for which IsMarker holds.
 func (i *Incident) GetMarker() *client.Marker {
 	marker := *cmp.Or(i.Marker, &client.Marker{UID: strings.TrimPrefix(i.ID, MarkerPrefix)})
 	marker.Name, marker.Remarks, marker.Position, marker.Deleted = i.Name, i.Text, i.Position, i.State != StateActive
@@ -34,6 +44,9 @@ func (f *folder) foldMarker(edits []*event.Record) *Incident {
 	record.Marker, record.Origin, record.Cursor = &marker, latest.Origin, latest.Cursor
 	marker.Name, marker.Remarks, marker.Position, marker.Deleted = "", "", nil, false
 	marker.Version, marker.StaleAt = int64(latest.Clock), GetValidTime(marker.StaleAt)
+	if marker.Outline = getValidOutline(marker.Outline); marker.Outline != nil {
+		record.Kind = KindSector
+	}
 	if latest.Has(event.End) {
 		record.Name, record.State, record.EndedAt = cmp.Or(record.Name, marker.UID), StateCancelled, latest.ReceivedAt
 	}

@@ -2,6 +2,7 @@ package incident
 
 import (
 	"cmp"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -93,12 +94,14 @@ func (e *entry) getOrder() float64 {
 	return max(e.getRank(), e.recurrenceRank)
 }
 
-// formatTeam returns a team's name as the pages show it.
-func formatTeam(team string) string {
-	if team == "" || strings.HasPrefix(strings.ToLower(team), "team") {
+var teamPrefixPattern = regexp.MustCompile(`(?i)^team[-_ ]?`)
+
+// FormatTeam returns a team's name as the pages show it.
+func FormatTeam(team string) string {
+	if team == "" {
 		return team
 	}
-	return "Team " + team
+	return "Team " + teamPrefixPattern.ReplaceAllString(team, "")
 }
 
 // foldText removes case, accents and separators, so that "Team 10" finds "team-10".
@@ -148,12 +151,12 @@ func newEntry(record *fold.Incident, view fold.Viewpoint) *entry {
 		added.tieBreak = tieBreak{float32(record.Confidence), int32(record.DetectionCount), record.SentAt.UnixMilli()}
 	}
 	shared := record.RestrictToReader(func([]string) bool { return false }) // a search must not reveal a text to another reader
-	texts := appendDistinct(nil, record.Callsign, formatTeam(record.Team), record.Name, shared.Text, record.Assignee, record.AssigneeAddress)
+	texts := appendDistinct(nil, record.Callsign, FormatTeam(record.Team), record.Name, shared.Text, record.Assignee, record.AssigneeAddress)
 	for _, taken := range record.Actions {
 		texts = appendDistinct(texts, taken.Text)
 	}
 	for _, seen := range record.Sightings {
-		texts = appendDistinct(texts, seen.Callsign, formatTeam(seen.Team), seen.ImageName)
+		texts = appendDistinct(texts, seen.Callsign, FormatTeam(seen.Team), seen.ImageName)
 	}
 	added.text = foldText(strings.Join(texts, "\x00"))
 	if record.Marker != nil && record.Marker.CoTType == client.CoTTypeCasevac {

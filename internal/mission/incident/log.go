@@ -108,6 +108,7 @@ type Log struct {
 	mutex            sync.RWMutex
 	index            index
 	ground           groundMap
+	tasks            taskTable
 	unwritten        map[string]store.Operation
 	recent           ordered.Map[string, *fold.Incident] // the latest changes, written or not
 	status           replica.Status                      // at the start of the latest complete pass
@@ -135,6 +136,7 @@ func New(handheld Handheld, logger *slog.Logger) *Log {
 		wakeups: make(chan struct{}, 1), refreshRequests: make(chan chan error), unreadableIDs: make(chan []string, 1), loaded: make(chan struct{}), changed: make(chan struct{}),
 		ground: groundMap{shown: &coverage.Map{}, withdrawnJobs: jobSet{}, redrawRequests: make(chan struct{}, 1), redrawn: make(chan struct{}, 1)},
 		index:  newIndex(), unwritten: map[string]store.Operation{}, tracker: newPositionTracker(), assignments: assignmentTable{},
+		tasks:          taskTable{steps: map[string][]fold.TaskStep{}},
 		maydayOutlines: map[message.ID]fold.MaydayOutline{},
 	}
 }
@@ -201,7 +203,7 @@ func (l *Log) followChanges(ctx context.Context) {
 			l.index.changeCount++ // the console requests the image again
 			l.mutex.Unlock()
 		case <-maintenance:
-			maintenance, maintenanceErr = nil, errors.Join(l.trackPositions(ctx), l.followAssignments(ctx), l.copyOwnMaydays(ctx), l.evictIncidents(ctx))
+			maintenance, maintenanceErr = nil, errors.Join(l.trackPositions(ctx), l.followAssignments(ctx), l.followTasks(ctx), l.copyOwnMaydays(ctx), l.evictIncidents(ctx))
 			l.writeChanges(ctx)
 		case <-ctx.Done():
 		}
@@ -215,7 +217,7 @@ func (l *Log) followChanges(ctx context.Context) {
 		case maintenance != nil:
 		case l.err != nil || l.status.Err != nil:
 			maintenance = time.After(retryDelay)
-		case len(l.unwritten) > 0:
+		case len(l.unwritten) > 0 || l.tasks.isFollowUpDue:
 			maintenance = time.After(writeDelay)
 		case len(l.tracker.records)+len(l.assignments) > 0 || l.revokedAssignees != nil || l.isEvicting():
 			maintenance = time.After(trackingInterval)

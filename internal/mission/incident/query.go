@@ -56,6 +56,7 @@ type Query struct {
 	Before                uint64 // a revision
 	Offset, Limit         uint64
 	text                  string // folded
+	omitsSectors          bool   // a grid has hundreds, so a parsed query lists them only if it has their kind or a text
 }
 
 // ParseQuery reads the parameters of a listing. An empty value is the same as none.
@@ -75,7 +76,7 @@ func ParseQuery(values url.Values) (query Query, err error) {
 	}
 	// Each parser returns what it expected, or "" for a valid value.
 	parsers := map[string]func(value string) string{
-		"kind":       parseChoice(&query.Kind, fold.KindMayday, fold.KindSurvivor, fold.KindMarker, fold.KindMessage),
+		"kind":       parseChoice(&query.Kind, fold.KindMayday, fold.KindSurvivor, fold.KindMarker, fold.KindSector, fold.KindMessage),
 		"status":     parseChoice(&query.Status, StatusOpen, "new", "acknowledged", "assigned", "closed", StatusEnded),
 		"verdict":    parseChoice(&query.Verdict, verdictNone, string(client.VerdictPerson), string(client.VerdictNotPerson)),
 		"order":      parseChoice(&query.Order, "change", OrderProbability),
@@ -109,6 +110,7 @@ func ParseQuery(values url.Values) (query Query, err error) {
 			return query, fmt.Errorf("%w: %s is %q, expected %s", ErrInvalidQuery, name, values.Get(name), expected)
 		}
 	}
+	query.omitsSectors = query.Kind == "" && query.text == ""
 	return query, nil
 }
 
@@ -132,7 +134,8 @@ func (q *Query) matchesStatus(e *entry) bool {
 }
 
 func (q *Query) matchesEntry(e *entry) bool {
-	return e.changeNumber > q.ChangedAfter && e.kind != fold.KindReference && (q.Kind == "" || e.kind == q.Kind) && q.matchesStatus(e) &&
+	return e.changeNumber > q.ChangedAfter && e.kind != fold.KindReference && (e.kind != fold.KindSector || !q.omitsSectors) &&
+		(q.Kind == "" || e.kind == q.Kind) && q.matchesStatus(e) &&
 		(q.Before == 0 || e.revision < q.Before) && (!q.IsUnlocated || e.at == nil) &&
 		(q.Verdict == "" || string(e.verdict) == q.Verdict || e.verdict == "" && q.Verdict == verdictNone) &&
 		(q.MinProbability == 0 || e.kind != fold.KindSurvivor || e.getRank() >= q.MinProbability) &&

@@ -165,7 +165,7 @@ func (r *refold) readEvents() error {
 			if len(record.Names) > 0 && r.index.byID[fold.ReferencePrefix+record.Names[0].String()] != nil {
 				ids = append(ids, fold.ReferencePrefix+record.Names[0].String())
 			}
-		case !record.Has(event.Status) && record.Kind != event.KindGround:
+		case !record.Has(event.Status) && record.Kind != event.KindGround && record.Kind != event.KindTask:
 			keys = append(keys, record.ID.String())
 		}
 	}
@@ -287,6 +287,7 @@ func (r *refold) commit() error {
 	r.storeCells(changed, removed)
 	r.storePages(pages)
 	r.storeGround(ground)
+	r.storeTaskSteps(changed)
 	r.mutex.Unlock()
 	for _, record := range removed {
 		r.unwatchIncident(record.ID)

@@ -41,6 +41,7 @@ type ResponseRequest struct {
 	Assignee *string         `json:"assignee"`
 	Verdict  *client.Verdict `json:"verdict"`
 	Text     string          `json:"text"`
+	Operator string          `json:"operator,omitempty"`
 	// LatestMessageID and LatestActionID, if set, make the request fail if the incident has a later message or action.
 	LatestMessageID string  `json:"latest_message_id"`
 	LatestActionID  *string `json:"latest_action_id"`
@@ -65,7 +66,7 @@ func (r ResponseRequest) validate() error {
 
 func (r ResponseRequest) checkIncident(record *fold.Incident) error {
 	switch last := getLast(record.Actions); {
-	case record.Kind == fold.KindMarker || record.Kind != fold.KindSurvivor && r.Verdict != nil:
+	case record.IsMarker() || record.Kind != fold.KindSurvivor && r.Verdict != nil:
 		return fmt.Errorf("%w: a %s takes no such response", message.ErrInvalidRequest, record.Kind)
 	case r.LatestMessageID != "" && r.LatestMessageID != record.GetLatestMessageID():
 		return fmt.Errorf("%w: it has a new message; read it, then act again", ErrChanged)
@@ -106,6 +107,9 @@ func (l *Log) Respond(ctx context.Context, request ResponseRequest, idempotencyK
 	err := request.validate()
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", message.ErrInvalidRequest, err)
+	}
+	if err := validateOperator(request.Operator); err != nil {
+		return nil, err
 	}
 	l.responseMutex.Lock()
 	defer l.responseMutex.Unlock()
@@ -174,7 +178,7 @@ func getLastSequence(record *fold.Incident) (sequence uint32) {
 }
 
 func buildResponse(contacts *roster.Roster, record *fold.Incident, request ResponseRequest) (client.Response, error) {
-	response := client.Response{Sequence: getLastSequence(record) + 1, Status: request.Status, Assignee: record.Assignee, AssigneeAddress: record.AssigneeAddress, Text: request.Text}
+	response := client.Response{Sequence: getLastSequence(record) + 1, Status: request.Status, Assignee: record.Assignee, AssigneeAddress: record.AssigneeAddress, Text: request.Text, Operator: request.Operator}
 	if request.Assignee != nil {
 		assigned, err := resolveAssignee(contacts, *request.Assignee)
 		if err != nil {
@@ -270,12 +274,16 @@ type BatchClosure struct {
 	Batch string `json:"batch"` // a fold.Batch.ID
 	// Revision, if set, leaves the incidents open that have changed since that fold.Batch.Revision.
 	Revision uint64 `json:"revision"`
+	Operator string `json:"operator"`
 }
 
 // CloseBatch closes the open incidents of a batch, and returns their number.
 func (l *Log) CloseBatch(ctx context.Context, closure BatchClosure) (closedCount int, err error) {
 	if closure.Batch == "" {
 		return 0, fmt.Errorf("%w: batch is empty, expected the id of a batch", message.ErrInvalidRequest)
+	}
+	if err := validateOperator(closure.Operator); err != nil {
+		return 0, err
 	}
 	l.responseMutex.Lock()
 	defer l.responseMutex.Unlock()
@@ -294,7 +302,7 @@ func (l *Log) CloseBatch(ctx context.Context, closure BatchClosure) (closedCount
 		for messageCount := 0; end < len(records) && messageCount < maxClosedMessages && getLastSequence(records[end]) == sequence; end++ {
 			messageCount += len(records[end].MessageIDs)
 		}
-		response := client.Response{Sequence: sequence + 1, Status: client.ResponseClosed}
+		response := client.Response{Sequence: sequence + 1, Status: client.ResponseClosed, Operator: closure.Operator}
 		closedCount, err = end, l.sendResponse(ctx, "", records[closedCount:end], response)
 	}
 	return closedCount, errors.Join(err, l.applyPending(ctx))

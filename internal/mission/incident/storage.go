@@ -29,6 +29,7 @@ const (
 	outlinePrefix       = "view/outline/"  // a page's number: its pageOutline
 	groundPrefix        = "view/ground/"   // event ID: a storedGround
 	maydayPrefix        = "view/mayday/"   // a fold.MaydayOutline in JSON: empty; see lost_mayday.go
+	taskPrefix          = "view/task/"     // event ID: a fold.TaskStep
 	teamDependentPrefix = "view/team/"     // event ID: empty; see fold.ListTeamDependents
 )
 
@@ -197,6 +198,9 @@ func (l *Log) loadRecords(ctx context.Context) error {
 	}
 	if err == nil {
 		err = l.refoldUnlistedMaydays(ctx)
+	}
+	if err == nil {
+		err = l.loadTaskSteps(ctx)
 	}
 	if err == nil && !hasSummary {
 		err = l.importRecords(ctx)

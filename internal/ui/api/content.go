@@ -87,6 +87,11 @@ func validateBody(mediaType string, body []byte) error {
 	if marker, ok := payload.(*client.Marker); ok && (marker.UID == "" || marker.Position == nil && !marker.Deleted) {
 		return errors.New("a marker needs a uid, and a position unless it is deleted")
 	}
+	if marker, ok := payload.(*client.Marker); ok && marker.Outline != nil {
+		if err := marker.Outline.Validate(); err != nil {
+			return err
+		}
+	}
 	var located struct{ Position json.RawMessage }
 	if err := json.Unmarshal(body, &located); err != nil || located.Position == nil || string(located.Position) == "null" {
 		return err

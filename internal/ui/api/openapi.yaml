@@ -515,7 +515,7 @@ paths:
       operationId: listHandheldIncidents
       summary: List the maydays, findings, markers and urgent messages that the caller has received or sent
       parameters: &incidentFilters
-        - {name: kind, in: query, schema: {type: string, enum: [mayday, survivor, marker, message]}}
+        - {name: kind, in: query, schema: {type: string, enum: [mayday, survivor, marker, sector, message]}, description: Sectors are listed only with their kind or with q.}
         - {name: status, in: query, schema: {type: string, enum: [open, new, acknowledged, assigned, closed, ended]}, description: An ended incident was cancelled or withdrawn by its sender. An open one is neither ended nor closed.}
         - {name: q, in: query, schema: {type: string}, description: "Text in a callsign, team, name, text, assignee or answer. Case, accents, spaces and punctuation are ignored."}
         - {name: verdict, in: query, schema: {type: string, enum: [none, person, not_person]}}
@@ -539,6 +539,31 @@ paths:
       parameters: [{name: id, in: query, required: true, schema: {type: string}, description: The picture of a person in a sighting.}]
       responses:
         "200": {description: The crop., content: {image/jpeg: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/handhelds/{handheld}/tasks:
+    parameters: [{$ref: "#/components/parameters/handheld"}]
+    get:
+      operationId: listOwnTasks
+      summary: List the tasks of the caller and of its team, newest first
+      responses:
+        "200": {description: "The fields serve the pages and may change.", content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/handhelds/{handheld}/tasks/{id}:
+    parameters: [{$ref: "#/components/parameters/handheld"}, {name: id, in: path, required: true, schema: {type: string}}]
+    post:
+      operationId: answerOwnTask
+      summary: Answer a task. A repeat changes nothing
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [state]
+              properties:
+                state: {type: string, enum: [accepted, on_scene, done]}
+      responses:
+        "200": {description: "The task. Its fields serve the pages and may change.", content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/handhelds/{handheld}/coverage:
     parameters: [{$ref: "#/components/parameters/handheld"}]
@@ -618,9 +643,126 @@ paths:
               required: [batch]
               properties:
                 batch: {type: string, description: The id of the batch.}
+                operator: {type: string, description: "The name of the person at the command post, of at most 40 characters."}
                 revision: {type: integer, format: int64, description: The revision of the batch. Incidents that have changed since stay open.}
       responses:
         "200": {description: The responses are in the outbox., content: {application/json: {schema: {type: object, properties: {closed_count: {type: integer}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/console/tasks:
+    get:
+      operationId: listTasks
+      tags: [console]
+      summary: List all tasks, and the searched share of each sector
+      responses:
+        "200": {description: "The fields serve the page and may change.", content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: assignTask
+      tags: [console]
+      summary: Give a marker or a sector a further assignee. A repeat returns the same task
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [incident, assignee]
+              properties:
+                incident: {type: string}
+                assignee: {type: string, description: "A callsign, an address or a team."}
+                text: {type: string, description: "An instruction of at most 1,000 bytes."}
+                operator: {type: string, description: "The name of the person at the command post, of at most 40 characters."}
+      responses:
+        "200": {description: "The task. Its fields serve the pages and may change.", content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/console/tasks/{id}:
+    parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+    post:
+      operationId: answerTask
+      tags: [console]
+      summary: Record an assignee's answer, or release the task of a marker or a sector
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [state]
+              properties:
+                state: {type: string, enum: [accepted, on_scene, done, released]}
+                operator: {type: string, description: "The name of the person at the command post, of at most 40 characters."}
+      responses:
+        "200": {description: "The task. Its fields serve the pages and may change.", content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/console/sectors:
+    post:
+      operationId: addSector
+      tags: [console]
+      summary: Add a sector, unless one with this name and outline exists
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [outline]
+              properties:
+                name: {type: string, description: The default is the next free letter.}
+                outline: {type: array, items: {type: array, minItems: 2, maxItems: 2, items: {type: number}}, description: "The corners of a sector, each as longitude and latitude."}
+                operator: {type: string, description: "The name of the person at the command post, of at most 40 characters."}
+      responses:
+        "200": {description: "ids has the incident IDs of the sectors, added_count the number of new ones, and notes what was left out or changed.", content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: deleteSector
+      tags: [console]
+      summary: Delete a sector that has no open task
+      parameters: [{name: id, in: query, required: true, schema: {type: string}}, {name: operator, in: query, schema: {type: string}}]
+      responses:
+        "204": {description: The sector is deleted.}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/console/sector-files:
+    post:
+      operationId: importSectors
+      tags: [console]
+      summary: Add the polygons of a GeoJSON, KML or KMZ file of up to 16 MiB as sectors
+      parameters: [{name: operator, in: query, schema: {type: string}}]
+      requestBody:
+        required: true
+        content:
+          application/octet-stream: {}
+      responses:
+        "200": {description: "ids has the incident IDs of the sectors, added_count the number of new ones, and notes what was left out or changed.", content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/console/sector-grids:
+    post:
+      operationId: splitSector
+      tags: [console]
+      summary: Replace a sector that has no open task with a grid
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [sector, cell_m]
+              properties:
+                sector: {type: string, description: Its incident ID.}
+                cell_m: {type: number, minimum: 20}
+                operator: {type: string, description: "The name of the person at the command post, of at most 40 characters."}
+      responses:
+        "200": {description: "ids has the incident IDs of the sectors, added_count the number of new ones, and notes what was left out or changed.", content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/console/report.html:
+    get:
+      operationId: getShiftReport
+      tags: [console]
+      summary: Export the tasks, sectors and open incidents, with a log of the latest actions
+      parameters:
+        - {name: hours, in: query, schema: {type: integer, default: 12}, description: The length of the log.}
+        - {name: utc_offset_minutes, in: query, schema: {type: integer, default: 0}}
+      responses:
+        "200": {description: A page without scripts., content: {text/html: {}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/console/catch-up:
     post:
@@ -1241,6 +1383,8 @@ components:
         cot_type: {type: string}
         color: {type: string}
         icon: {type: string}
+        outline: {type: array, items: {type: array, minItems: 2, maxItems: 2, items: {type: number}}, description: "The corners of a sector, each as longitude and latitude. It has 3 to 500."}
+        operator: {type: string, description: "The name of the person at the command post, of at most 40 characters."}
         fields: {type: object, additionalProperties: {type: string}, description: The lines of a CASEVAC request.}
         patients: {type: array, items: {type: object, additionalProperties: {type: string}}, description: The injury reports of a CASEVAC request.}
         team_only: {type: boolean, deprecated: true, description: "Only in messages of earlier releases. The handheld discards a client's value."}
@@ -1258,7 +1402,7 @@ components:
       required: [id, kind, state, status, sender, callsign, sent_at, received_at, cursor, revision]
       properties:
         id: {type: string}
-        kind: {type: string, enum: [mayday, survivor, marker, message]}
+        kind: {type: string, enum: [mayday, survivor, marker, sector, message]}
         state: {type: string, enum: [active, cancelled, withdrawn], description: "What its senders did. A deleted marker is cancelled."}
         status: {type: string, enum: [new, acknowledged, assigned, closed], description: What the command post did. A repeated mayday or a further person makes it new again.}
         assignee: {type: string}
@@ -1361,6 +1505,7 @@ components:
         status: {type: string}
         verdict: {type: string}
         request_digest: {type: string}
+        operator: {type: string}
         assignee: {type: string}
         assignee_address: {type: string}
         text: {type: string}
@@ -1373,6 +1518,7 @@ components:
         status: {type: string, enum: [new, acknowledged, assigned, closed], description: "new undoes the earlier actions."}
         assignee: {type: string, description: "A callsign, an address or a team. It replaces the incident's assignee, also when empty. If it is absent, the assignee stays."}
         verdict: {type: string, enum: [person, not_person, ""], description: "For survivors. not_person needs the status closed. If it is absent, the verdict stays."}
+        operator: {type: string, description: "The name of the person at the command post, of at most 40 characters."}
         latest_action_id: {type: string, description: "The message_id of the incident's last action, or empty for none. After another action the request fails with 409 incident_changed."}
         text: {type: string, description: "An answer of at most 1,000 bytes."}
         latest_message_id: {type: string, description: "The last of the incident's message_ids. If a later message has arrived, the request fails with 409 incident_changed."}

@@ -41,6 +41,7 @@ var problemKinds = []struct {
 	{message.ErrInvalidRequest, http.StatusBadRequest, "invalid_request", 0},
 	{service.ErrInvalidPairing, http.StatusBadRequest, "invalid_request", 0},
 	{service.ErrInvalidBulletin, http.StatusBadRequest, "invalid_request", 0},
+	{incident.ErrChanged, http.StatusConflict, "incident_changed", 0},
 	{service.ErrConflict, http.StatusConflict, "conflict", 0},
 	{service.ErrLocalScanUnavailable, http.StatusConflict, "local_scan_unavailable", 0},
 	{service.ErrInputGone, http.StatusGone, "input_gone", 0},

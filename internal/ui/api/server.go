@@ -124,6 +124,8 @@ func (s *Server) getRoutes() []route {
 		{pattern: "GET " + handheld + "/positions", handler: s.newHandler(rejectParameters(listPositions))},
 		{pattern: "PUT " + handheld + "/position", handler: s.newHandler(rejectParameters(setPosition))},
 		{pattern: "GET " + handheld + "/alerts", handler: s.newHandler(s.withIncidentLog(getAlerts))},
+		{pattern: "GET " + handheld + "/tasks", handler: s.newHandler(rejectParameters(s.withIncidentLog(listTasks)))},
+		{pattern: "POST " + handheld + "/tasks/{id}", handler: s.newHandler(rejectRevoked(rejectParameters(s.withIncidentLog(answerTask))))},
 		{pattern: "GET " + handheld + "/coverage", handler: s.newHandler(s.withIncidentLog(getCoverage))},
 		{pattern: "GET " + handheld + "/incidents", handler: s.newHandler(s.withIncidentLog(listIncidents))},
 		{pattern: "GET " + handheld + "/incidents/picture", handler: s.newHandler(s.withIncidentLog(getIncidentPicture))},

@@ -25,7 +25,7 @@ import (
 // PagePath is the URL path of the console.
 const PagePath = "/console/"
 
-const maxRequestBytes = 16 << 10
+const maxRequestBytes = 64 << 10
 
 var errBadRequest = errors.New("invalid request")
 
@@ -90,6 +90,14 @@ func Register(server Server, config Config) {
 		"GET /v1/console/incident":          newJSONOperation(c.getIncident),
 		"POST /v1/console/responses":        newJSONOperation(c.respondToIncident),
 		"POST /v1/console/batch-closures":   newJSONOperation(c.closeBatch),
+		"GET /v1/console/tasks":             newJSONOperation(c.listTasks),
+		"POST /v1/console/tasks":            newJSONOperation(c.assignTask),
+		"POST /v1/console/tasks/{id}":       newJSONOperation(c.answerTask),
+		"POST /v1/console/sectors":          newJSONOperation(c.addSector),
+		"DELETE /v1/console/sectors":        c.deleteSector,
+		"POST /v1/console/sector-files":     newJSONOperation(c.importSectors),
+		"POST /v1/console/sector-grids":     newJSONOperation(c.splitSector),
+		"GET /v1/console/report.html":       c.serveReport,
 		"POST /v1/console/catch-up":         c.serveCatchUp,
 		"GET /v1/console/thumbnail":         c.serveThumbnail,
 		"GET /v1/console/picture":           c.servePicture,

@@ -373,7 +373,7 @@ func (h *history) respondRandomly(post *commandPost) {
 	list, err := post.log.ListIncidents(h.t.Context(), incident.Query{Limit: 12})
 	require.NoError(h.t, err)
 	records := slices.DeleteFunc(list.Incidents, func(record *fold.Incident) bool {
-		return record.Kind == fold.KindMarker || record.State != fold.StateActive
+		return record.IsMarker() || record.State != fold.StateActive
 	})
 	if len(records) == 0 {
 		return

@@ -41,6 +41,17 @@ func newPolygonGeometry(corners []client.Position) *geometry {
 	return &geometry{"Polygon", [][][2]float64{ring}}
 }
 
+func newIncidentGeometry(record *fold.Incident) *geometry {
+	if record.Kind != fold.KindSector {
+		return newPointGeometry(record.Position)
+	}
+	var corners []client.Position
+	for _, corner := range record.Marker.Outline {
+		corners = append(corners, client.Position{Latitude: corner[1], Longitude: corner[0]})
+	}
+	return newPolygonGeometry(corners)
+}
+
 // featureWriter streams an RFC 7946 FeatureCollection, and keeps the first error.
 type featureWriter struct {
 	writer    io.Writer
@@ -73,7 +84,7 @@ func (c *Console) writeIncidentFeatures(ctx context.Context, writer io.Writer, q
 			for _, column := range exportColumns {
 				properties[column.name] = column.getValue(record)
 			}
-			features.writeFeature(record.ID, newPointGeometry(record.Position), properties)
+			features.writeFeature(record.ID, newIncidentGeometry(record), properties)
 		}
 		return features.err
 	})

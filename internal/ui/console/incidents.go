@@ -10,6 +10,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/mission/fold"
 	"github.com/vuhara/swarmnet/internal/mission/incident"
 	"github.com/vuhara/swarmnet/internal/mission/roster"
+	"github.com/vuhara/swarmnet/internal/mission/sector"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/store"
@@ -30,6 +31,7 @@ var problemKinds = []struct {
 	{errBadRequest, http.StatusBadRequest, "invalid_request"},
 	{incident.ErrInvalidQuery, http.StatusBadRequest, "invalid_request"},
 	{message.ErrInvalidRequest, http.StatusBadRequest, "invalid_request"},
+	{sector.ErrInvalid, http.StatusBadRequest, "invalid_request"},
 	{service.ErrNotFound, http.StatusNotFound, "not_found"},
 	{incident.ErrChanged, http.StatusConflict, "incident_changed"},
 	{roster.ErrUnknownRecipient, http.StatusUnprocessableEntity, "unknown_recipient"},

@@ -2,6 +2,8 @@
 
 interface Cluster { id: string; kind: string; at: Point; count: number; probability: number }
 
+interface Share { area_m2: number; searched_m2: number; weak_m2: number }
+
 interface Finding { kind: string; text: string; names?: string; at?: Point; position?: Position; radius_m: number; handheld_count: number; age_s: number }
 
 interface Drone {

@@ -93,13 +93,13 @@ interface Sighting extends Sender {
 }
 
 interface Handling { status: string; verdict?: string; assignee?: string; assignee_address?: string }
-interface IncidentAction extends Handling { message_id: string; callsign: string; text?: string; sent_at: string }
+interface IncidentAction extends Handling { message_id: string; callsign: string; operator?: string; text?: string; sent_at: string }
 interface Briefing { message_id: string; subject: string; position?: Position; position_source?: string; sender_position?: Position; end_state?: string }
 interface Batch { id: string; incident_count: number; open_count: number; likely_count: number; probability: number; revision: number }
 
 interface Incident extends Sender, Handling {
   id: string;
-  kind: "mayday" | "survivor" | "marker" | "message" | "reference";
+  kind: "mayday" | "survivor" | "marker" | "sector" | "message" | "reference";
   state: string;
   briefing?: Briefing;
   position?: Position;
@@ -110,7 +110,7 @@ interface Incident extends Sender, Handling {
   name?: string;
   text?: string;
   latest_text?: string;
-  marker?: { uid?: string; stale_at?: string; fields?: Record<string, string>; patients?: Record<string, string>[] };
+  marker?: { uid?: string; outline?: Outline; operator?: string; stale_at?: string; fields?: Record<string, string>; patients?: Record<string, string>[] };
   detection_count?: number;
   probability?: number;
   rank?: number;
@@ -125,6 +125,28 @@ interface Incident extends Sender, Handling {
   cursor: number;
   revision: number;
   batch?: Batch;
+}
+
+/** Each corner is a longitude and a latitude. */
+type Outline = [number, number][];
+interface TaskMarker { uid: string; deleted?: boolean; version?: number; position?: Position; outline?: Outline; remarks?: string }
+interface TaskStep { message_id: string; state: string; callsign: string; handheld?: string; operator?: string; sent_at: string }
+
+interface Task {
+  id: string;
+  incident_id: string;
+  kind: string;
+  title: string;
+  text?: string;
+  assignee: string;
+  assignee_address: string;
+  marker?: TaskMarker;
+  state: string;
+  outdated?: boolean;
+  released?: boolean;
+  steps: TaskStep[];
+  /** This handheld has sent the deciding answer, and no command post has confirmed it. */
+  answer_pending?: boolean;
 }
 
 interface Totals { open_survivor_count: number; unreviewed_count: number; likely_count: number; likely_cursor: number; alarm_probability: number }
@@ -208,6 +230,7 @@ interface TileMap {
 
 /** The legend shows symbol. The map draws glyph, which defaults to symbol, within a circle or a polygon of cornerCount corners. */
 interface MapStyle { color: string; label: string; symbol: string; glyph?: string; cornerCount?: number }
+interface MapArea { outline: Outline; color: string; position?: Position; label?: string; isSelected?: boolean }
 /** A doubtful feature is drawn hollow: its position is old or somebody else's, or it is not sent. */
 interface MapFeature { position?: Position; style: MapStyle; label?: string; isDoubtful?: boolean; incident?: Incident; createDetails?: () => Children }
 

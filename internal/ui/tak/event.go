@@ -15,6 +15,8 @@ import (
 const (
 	typeRescuer         = "a-f-G-U-C"
 	typeSpotMarker      = "b-m-p-s-m"
+	typePolygon         = "u-d-f" // or an open line
+	typeRectangle       = "u-d-r"
 	typeChat            = "b-t-f"
 	typeChatDelivered   = "b-t-f-d"
 	typeEmergency       = "b-a-o-tbl"
@@ -61,19 +63,23 @@ type point struct {
 
 // detail leaves out each element that has its zero value.
 type detail struct {
-	Contact     optional[contact]   `xml:"contact"`
-	Group       optional[group]     `xml:"__group"`
-	Version     optional[version]   `xml:"takv"`
-	Chat        *chat               `xml:"__chat"`
-	ChatReceipt *chat               `xml:"__chatreceipt"`
-	Emergency   optional[emergency] `xml:"emergency"`
-	Link        optional[link]      `xml:"link"`
-	Remarks     optional[remarks]   `xml:"remarks"`
-	Color       optional[color]     `xml:"color"`
-	Icon        optional[icon]      `xml:"usericon"`
-	Medevac     *medevac            `xml:"_medevac_"`
-	Archive     *struct{}           `xml:"archive"`
-	ForceDelete *struct{}           `xml:"__forcedelete"`
+	Contact      optional[contact]   `xml:"contact"`
+	Group        optional[group]     `xml:"__group"`
+	Version      optional[version]   `xml:"takv"`
+	Chat         *chat               `xml:"__chat"`
+	ChatReceipt  *chat               `xml:"__chatreceipt"`
+	Emergency    optional[emergency] `xml:"emergency"`
+	Link         links               `xml:"link"`
+	Remarks      optional[remarks]   `xml:"remarks"`
+	Color        optional[color]     `xml:"color"`
+	Icon         optional[icon]      `xml:"usericon"`
+	StrokeColor  optional[setting]   `xml:"strokeColor"`
+	StrokeWeight optional[setting]   `xml:"strokeWeight"`
+	FillColor    optional[setting]   `xml:"fillColor"`
+	HasLabels    optional[setting]   `xml:"labels_on"`
+	Medevac      *medevac            `xml:"_medevac_"`
+	Archive      *struct{}           `xml:"archive"`
+	ForceDelete  *struct{}           `xml:"__forcedelete"`
 	// Marti lists the recipients of an event that is not a broadcast.
 	Marti *struct {
 		Destinations []destination `xml:"dest"`

@@ -56,7 +56,7 @@ func (s *session) handleEvent(ctx context.Context, received *event) error {
 	case isAtom && s.isOwnPosition(received):
 		s.updateDevice(received)
 		return nil
-	case isAtom, strings.HasPrefix(received.Type, "b-m-p-"), received.Type == typeDelete, received.Type == typeCasevac:
+	case isAtom, strings.HasPrefix(received.Type, "b-m-p-"), received.Type == typeDelete, received.Type == typeCasevac, received.isArea():
 		return s.relayMarker(ctx, received)
 	case strings.HasPrefix(received.Type, typeChat+"-"), strings.HasPrefix(received.Type, "t-"):
 		return nil // receipts, for which the swarm has its own, and control events
@@ -66,7 +66,7 @@ func (s *session) handleEvent(ctx context.Context, received *event) error {
 		clear(s.refused)
 	}
 	s.refused[received.Type+" "+received.UID] = true
-	return fmt.Errorf("the swarm relays positions, chat, point markers, CASEVAC requests and emergencies, but no event of type %q", received.Type)
+	return fmt.Errorf("the swarm relays positions, chat, point markers, closed polygons, rectangles, CASEVAC requests and emergencies, but no event of type %q", received.Type)
 }
 
 // isOwnPosition reports whether an atom describes the device. As on TAK Server, the first such event
@@ -180,6 +180,14 @@ func (s *session) relayMarker(ctx context.Context, received *event) (err error) 
 		default: // the device has all its markers pending
 		}
 		return errors.New("a survivor marker follows its finding, which only its sender or a command post can end")
+	}
+	if strings.HasPrefix(marker.UID, taskUIDPrefix) {
+		return errors.New("a task follows the command post's marker; answer it on the rescuer page")
+	}
+	if received.isArea() {
+		if err := setOutline(&marker, received); err != nil {
+			return err
+		}
 	}
 	if marker.Position == nil && received.Type == typeCasevac {
 		marker.Position, err = s.getOwnPosition(ctx)

@@ -27,7 +27,8 @@ type mapState struct {
 	emergencies map[string]*client.Mayday
 	// markerRevisions holds those of the latest update, since a marker that changes during one is listed again.
 	markerRevisions map[string]uint64
-	cancelledOrigin string // that of the device's own alerts that it was last told to end
+	tasks           map[string]client.Marker // as last sent, by UID
+	cancelledOrigin string                   // that of the device's own alerts that it was last told to end
 	// findings holds the survivor markers that the device has, by UID. It is nil until the first update.
 	findings           map[string]client.Marker
 	findingChangeCount uint64
@@ -44,7 +45,7 @@ func newMapState(s *session) *mapState {
 // sendUpdates sends emergencies first, so that no number of markers delays one.
 func (m *mapState) sendUpdates(ctx context.Context, changeCount uint64) (err error) {
 	if changeCount != m.changeCount {
-		err = errors.Join(m.sendEmergencies(ctx), m.sendMarkers(ctx))
+		err = errors.Join(m.sendEmergencies(ctx), m.sendMarkers(ctx), m.sendTasks(ctx))
 	}
 	if err == nil && (changeCount != m.findingChangeCount || !m.isConnected || m.hasChangedFinding) && time.Since(m.findingsSentAt) >= findingInterval {
 		err = m.sendFindings(ctx)
@@ -158,8 +159,9 @@ func (m *mapState) cancelOwnAlerts(ctx context.Context, ended *fold.Incident) er
 
 func (m *mapState) sendMarkers(ctx context.Context) error {
 	changed, err := m.listChanged(ctx, fold.KindMarker)
-	revisions := map[string]uint64{}
-	for _, record := range slices.Backward(changed) {
+	sectors, sectorErr := m.listChanged(ctx, fold.KindSector)
+	revisions, err := map[string]uint64{}, errors.Join(err, sectorErr)
+	for _, record := range slices.Backward(slices.Concat(sectors, changed)) {
 		revisions[record.ID] = record.Revision
 		marker := record.GetMarker()
 		// A marker is not sent back to the device that it came from, whose copy has more detail.

@@ -163,20 +163,25 @@ func newMarker(sender roster.Contact, marker *client.Marker, at time.Time) *even
 		return nil
 	}
 	markerType := marker.CoTType
-	if !pointMarkerType.MatchString(markerType) {
+	if marker.Outline != nil {
+		markerType = typePolygon
+	} else if !pointMarkerType.MatchString(markerType) {
 		markerType = typeSpotMarker
 	}
 	outgoing := newEvent(marker.UID, markerType, marker.Position, at, eventLifetime)
 	if marker.Deleted {
 		outgoing.Type = typeDelete
-		outgoing.Detail = detail{Link: optional[link]{link{UID: marker.UID, Type: markerType, Relation: "none"}}, ForceDelete: &struct{}{}}
+		outgoing.Detail = detail{Link: links{value: link{UID: marker.UID, Type: markerType, Relation: "none"}}, ForceDelete: &struct{}{}}
 		return outgoing
 	}
 	origin := newLink(sender)
 	origin.ParentCallsign = formatName(sender)
 	outgoing.Detail = detail{
 		Contact: optional[contact]{contact{Callsign: marker.Name}}, Remarks: optional[remarks]{remarks{Text: marker.Remarks}},
-		Color: optional[color]{color{marker.Color}}, Icon: optional[icon]{icon{marker.Icon}}, Link: optional[link]{origin}, Archive: &struct{}{},
+		Color: optional[color]{color{marker.Color}}, Icon: optional[icon]{icon{marker.Icon}}, Link: links{value: origin}, Archive: &struct{}{},
+	}
+	if markerType == typePolygon {
+		setShapeDetail(&outgoing.Detail, marker)
 	}
 	if markerType == typeCasevac {
 		setCasevacDetail(&outgoing.Detail, marker)

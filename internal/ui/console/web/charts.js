@@ -24,6 +24,7 @@ const CHARTS = [
 ];
 
 function renderCharts() {
+  if (!getElement("charts").offsetParent) return;
   const { samples: allSamples = [], interval_s = 0 } = swarm.view ?? {};
   const endMS = (allSamples.at(-1)?.time_ms ?? 0) + 1000 * getViewAgeSeconds();
   const samples = allSamples.filter(({ time_ms }) => endMS - time_ms <= MAX_SPAN_MS);

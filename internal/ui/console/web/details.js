@@ -4,9 +4,9 @@ import { openConversation } from "/assets/chat.js";
 import { TEAM_PREFIX, foldText, getTitle, searchAddresses } from "/assets/contacts.js";
 import { askConfirmation } from "/assets/dialog.js";
 import { createNode, getElement, render } from "/assets/dom.js";
-import { describePhones, describeProgress, formatCount, formatMissing, formatName, formatProbability, formatStatus, formatTime, isPosition, joinParts } from "/assets/format.js";
-import { createLocation, createSenderLocation, createSightingPeople } from "/assets/people.js";
+import { describePhones, describeProgress, formatAuthor, formatCount, formatMissing, formatName, formatProbability, formatStatus, formatTime, isPosition, joinParts } from "/assets/format.js";
 import { createHazardActions } from "/assets/hazards.js";
+import { createLocation, createSenderLocation, createSightingPeople } from "/assets/people.js";
 import { onChange, scheduleRender, state } from "/assets/state.js";
 import { createActionButton, createLabel, createMarkerFields, createWarnings, runAction } from "/assets/widgets.js";
 import { countUnseenCrops } from "./crops.js";
@@ -15,6 +15,8 @@ import { selectIncident, selection } from "./listing.js";
 import { map } from "./map.js";
 import { sendResponse } from "./responses.js";
 import { loadSessionValue, saveSessionValue } from "./session.js";
+import { createSectorActions, createSectorShare, createTasks } from "./task-details.js";
+import { postChange } from "./task-list.js";
 
 const MAX_ASSIGNEE_CHOICES = 6;
 // A longer answer is repeated below its field, so that the operator sees all that is sent.
@@ -40,7 +42,8 @@ function saveDraft({ id }, draft) {
 /** @param {Incident} incident */
 export function openIncident(incident) {
   selectIncident(incident.id, incident);
-  if (incident.at) map.focus(incident.at);
+  if (incident.kind === "sector") map.focusOutline(incident.marker?.outline);
+  else if (incident.at) map.focus(incident.at);
   map.reveal();
 }
 
@@ -65,7 +68,7 @@ function createAction(incident, action) {
   const addresses = [...new Set([incident.address, action.assignee_address ?? ""])].filter((address) => address.includes("@") && !address.startsWith(TEAM_PREFIX));
   const phones = addresses.map((address) => ({ address, callsign: address.split("@")[0] }));
   return createNode("div.response", { key: action.message_id },
-    createNode("p", {}, joinParts(formatStatus(action), action.callsign, formatTime(action.sent_at))),
+    createNode("p", {}, joinParts(formatStatus(action), formatAuthor(action), formatTime(action.sent_at))),
     action.text && createNode("p.text", {}, `“${action.text}”`),
     sent && [[describeProgress(sent), ...describePhones(sent, phones)].map((label) => createLabel(label)), createNode("p.muted", {}, formatMissing(sent))]);
 }
@@ -81,7 +84,8 @@ async function sendWithAnswer(incident, response) {
   if (response.status === "closed" && incident.status !== "closed" && !await confirmClosure(incident)) return;
   const [sent, answerState] = [getDraft(incident), answerStates.get(incident.id) ?? {}];
   answerStates.set(incident.id, answerState);
-  await sendResponse(incident, { ...response, text: sent.answer.trim() }, answerState);
+  if (incident.marker) await postChange("tasks", { incident: incident.id, assignee: response.assignee, text: sent.answer.trim() });
+  else await sendResponse(incident, { ...response, text: sent.answer.trim() }, answerState);
   const { answer, assignee } = getDraft(incident);
   const rest = { answer: answer === sent.answer ? "" : answer, assignee: response.assignee && assignee === sent.assignee ? "" : assignee };
   saveDraft(incident, rest.answer || rest.assignee ? rest : undefined);
@@ -127,6 +131,19 @@ function createActions(incident) {
     const [address, ...others] = listAssignees(incident);
     if (address && (others.length === 0 || foldText(getTitle(address)) === foldText(getDraft(incident).assignee))) runResponse({ status: "assigned", assignee: address });
   };
+  const assignment = [
+    createField(incident, "assignee", "Assign to a rescuer or team", assignUnambiguous),
+    getDraft(incident).assignee.trim() && createLabel({ style: "waiting", text: listAssignees(incident).length ? "Not assigned until you choose a name:" : "No rescuer or team has that name." }),
+    createNode("div.row.wrap", {},
+      listAssignees(incident).map((address) => createButton(`Assign ${getTitle(address)}`, { status: "assigned", assignee: address })),
+      incident.assignee && !isClosed && createButton("Release the assignee", { status: "acknowledged", assignee: "" })),
+    listAssignees(incident).filter((address) => address.startsWith(TEAM_PREFIX)).map(createMemberList),
+  ];
+  if (incident.marker) {
+    return incident.state === "active" && [
+      createField(incident, "answer", "Instruction for the assignee", assignUnambiguous), assignment, incident.kind === "sector" ? createSectorActions(incident) : createHazardActions(incident),
+    ];
+  }
   return [
     incident.kind === "survivor" && createNode("div.row.wrap", {},
       (incident.verdict !== "person" || isClosed) && createButton("Person", { status: "acknowledged", verdict: "person" }),
@@ -138,12 +155,7 @@ function createActions(incident) {
         ? createButton(incident.status === "new" ? "Acknowledge" : "Send answer", answer) : createNode("button", { disabled: true }, "Send answer"),
       isClosed ? createButton("Reopen", { status: "acknowledged" }) : createButton("Close incident", { status: "closed" }),
       createNode("button", { click: () => openConversation(incident.address) }, "Message")),
-    createField(incident, "assignee", "Assign to a rescuer or team", assignUnambiguous),
-    getDraft(incident).assignee.trim() && createLabel({ style: "waiting", text: listAssignees(incident).length ? "Not assigned until you choose a name:" : "No rescuer or team has that name." }),
-    createNode("div.row.wrap", {},
-      listAssignees(incident).map((address) => createButton(`Assign ${getTitle(address)}`, { status: "assigned", assignee: address })),
-      incident.assignee && !isClosed && createButton("Release the assignee", { status: "acknowledged", assignee: "" })),
-    listAssignees(incident).filter((address) => address.startsWith(TEAM_PREFIX)).map(createMemberList),
+    assignment,
   ];
 }
 
@@ -156,10 +168,12 @@ function renderDetails() {
       createNode("button.small", { "aria-label": "Hide the details", click: () => selectIncident("") }, "✕")),
     incident.text && createNode("p.text", {}, incident.text),
     createMarkerFields(incident),
+    incident.kind === "sector" && incident.state === "active" && createSectorShare(incident),
     incident.kind === "survivor" && createNode("p", {}, formatProbability(incident)),
     createIncidentLocation(incident),
-    createNode("p.muted", {}, formatHandling(incident)),
-    incident.kind === "marker" ? createHazardActions(incident) : createActions(incident),
+    createNode("p.muted", {}, joinParts(incident.marker && `By ${formatAuthor({ ...incident, operator: incident.marker.operator })}`, formatHandling(incident))),
+    createTasks(incident),
+    createActions(incident),
     incident.actions?.map((action) => createAction(incident, action)),
     incident.sightings?.map(createSighting)));
 }

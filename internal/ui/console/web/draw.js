@@ -1,7 +1,7 @@
 // Draws the layers of the map. Each function takes a context, the viewport and the latest view.
 
 import { formatName } from "/assets/format.js";
-import { drawLabel, drawUncertainty, isVisible, traceCircle } from "/assets/map-draw.js";
+import { drawLabel, drawUncertainty, isVisible, strokeWithEdge, traceCircle } from "/assets/map-draw.js";
 import { BACKGROUND_COLOR, INCIDENT_KINDS } from "/assets/map-style.js";
 import { isLikely } from "./format.js";
 import { ADVICE_COLOR, COVERAGE_CLASSES, DRONE_STATES, FINDING_COLORS, LINK_CLASSES, PHONE_STATES } from "./style.js";
@@ -138,6 +138,7 @@ export function drawClusters(context, viewport, clusters) {
     const [x, y] = viewport.toScreen(cluster.at);
     const label = cluster.count === 1 ? symbol : cluster.count < 1000 ? String(cluster.count) : `${Math.floor(cluster.count / 1000)}k`;
     traceCircle(context, [x, y], 5 + 2.2 * label.length);
+    strokeWithEdge(context, color, 1);
     context.fillStyle = color;
     context.fill();
     context.fillStyle = BACKGROUND_COLOR;

@@ -35,6 +35,7 @@ export function formatTitle(incident) {
     message: `Urgent from ${formatSender(incident)}`,
     survivor: formatFinding(incident),
     reference: "",
+    sector: `Sector ${incident.name ?? ""}`,
     marker: `${isHazard(incident) ? "" : "Marker "}${incident.name ?? ""} from ${formatSender(incident)}`,
   }[incident.kind];
 }
@@ -54,7 +55,7 @@ export function formatHandling(incident) {
   const [received, sent] = [latest.received_at, latest.sent_at].map(getAgeSeconds);
   const age = `received ${formatAge(received)}${sent - received > DELAY_THRESHOLD_SECONDS ? `, sent ${formatAge(sent)}` : ""}`;
   const end = incident.state !== "active" && incident.state[0].toUpperCase() + incident.state.slice(1) + (incident.ended_at ? ` at ${formatTime(incident.ended_at)}` : "");
-  return joinParts(end || incident.kind !== "marker" && formatStatus(incident), age, (incident.maydays?.length ?? 0) > 1 && `first ${formatAge(getAgeSeconds(incident.received_at))}`);
+  return joinParts(end || !incident.marker && formatStatus(incident), age, (incident.maydays?.length ?? 0) > 1 && `first ${formatAge(getAgeSeconds(incident.received_at))}`);
 }
 
 /** @param {Incident} incident */

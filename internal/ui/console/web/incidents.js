@@ -6,9 +6,9 @@ import { createNode, getElement, getInput, render } from "/assets/dom.js";
 import { saveBlob } from "/assets/file-card.js";
 import { formatBatch, formatProbability } from "/assets/format.js";
 import { isOpen } from "/assets/incidents.js";
-import { createSightingPeople, listSightings } from "/assets/people.js";
 import { INCIDENT_KINDS } from "/assets/map-style.js";
-import { onChange } from "/assets/state.js";
+import { createSightingPeople, listSightings } from "/assets/people.js";
+import { onChange, state } from "/assets/state.js";
 import { createActionButton, createOffsetPager } from "/assets/widgets.js";
 import { createIncidentLocation, openIncident } from "./details.js";
 import { formatHandling, formatNumber, formatSender, formatText, formatTitle, isLikely } from "./format.js";
@@ -17,6 +17,7 @@ import { sendResponse } from "./responses.js";
 import { openReview } from "./review.js";
 import { MUTED_COLOR } from "./style.js";
 import { swarm } from "./swarm.js";
+import { formatProgress, listCountedTasks } from "./task-list.js";
 
 const EXPORT_FILES = { GeoJSON: "incidents.geojson", CSV: "incidents.csv", "People and footprints": "search.geojson" };
 
@@ -33,12 +34,13 @@ function createBody(incident, ...lines) {
 
 /** @param {Incident} incident */
 export function createIncidentCard(incident) {
-  const needsAcknowledgement = isOpen(incident) && incident.kind !== "marker" && incident.status === "new";
+  const needsAcknowledgement = isOpen(incident) && !incident.marker && incident.status === "new";
   return createNode(`article.entry.${isOpen(incident) ? incident.status : ""}`, { key: incident.id, style: getEntryStyle(incident) },
     createNode("div.row", {},
       createNode("button.link.grow", { click: () => openIncident(incident) }, formatTitle(incident)),
       needsAcknowledgement && createActionButton("Acknowledge", () => sendResponse(incident, { status: "acknowledged" }), { key: `acknowledge ${incident.message_ids?.at(-1)}`, style: "small.guarded" })),
-    createBody(incident, formatText(incident) && createNode("p.text", {}, formatText(incident)), createIncidentLocation(incident), createNode("p.muted", {}, formatHandling(incident))));
+    createBody(incident, formatText(incident) && createNode("p.text", {}, formatText(incident)), createIncidentLocation(incident), createNode("p.muted", {}, formatHandling(incident)),
+      listCountedTasks(incident).filter((task) => task.marker || task.state !== "assigned").map((task) => createNode("p.muted", {}, formatProgress(task)))));
 }
 
 /** Findings that arrive while the question is open stay open. @param {Batch} batch */
@@ -47,7 +49,7 @@ async function closeBatch({ id, revision }) {
   /** @type {{incidents: Incident[]}} the filter may hide some of the batch */
   const { incidents: [first] } = await requestJSON(`/v1/console/incidents?${query}`);
   if (!first || !await askConfirmation(`Close ${first.batch ? `all ${first.batch.incident_count} open findings of this batch? ${formatBatch(first.batch)}.` : `the last open finding of this batch? ${formatProbability(first)}.`}`)) return;
-  await requestJSON("/v1/console/batch-closures", { method: "POST", body: JSON.stringify({ batch: id, revision }) });
+  await requestJSON("/v1/console/batch-closures", { method: "POST", body: JSON.stringify({ batch: id, revision, operator: state.operator }) });
   refreshIncidents();
 }
 

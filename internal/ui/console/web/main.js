@@ -3,9 +3,11 @@
 import "/assets/tabs.js";
 import "./charts.js";
 import "./fleet.js";
+import "./operator.js";
 import { rewindFindingAlarm } from "./pinned.js";
 import "./search.js";
 import "./testbed.js";
+import "./work.js";
 import { isSoundEnabled } from "/assets/alarm.js";
 import { isTokenRefused, startSession } from "/assets/api.js";
 import { saveUnread } from "/assets/conversations.js";
@@ -23,6 +25,7 @@ import { clusterPoller, extentPoller, map } from "./map.js";
 import { reviewPoller, tilePoller } from "./review.js";
 import { DRONE_STATES } from "./style.js";
 import { countUrgentMessages, getViewAgeSeconds, swarm, viewPoller } from "./swarm.js";
+import { taskPoller } from "./task-list.js";
 
 const POLL_INTERVAL_MS = 1000;
 const UNKNOWN = "unknown";
@@ -75,7 +78,7 @@ function renderHeader() {
 
 onChange(renderHeader);
 await startSession();
-[viewPoller, listingPoller, selectionPoller, reviewPoller, tilePoller, extentPoller].forEach((poller) => poller.start(POLL_INTERVAL_MS));
+[viewPoller, listingPoller, selectionPoller, reviewPoller, tilePoller, extentPoller, taskPoller].forEach((poller) => poller.start(POLL_INTERVAL_MS));
 map.start([clusterPoller]);
 await connectHandheld(await new Promise((resolve) => onChange(() => swarm.view && resolve(swarm.view.handheld_id))));
 followInbox((deliveries) => {

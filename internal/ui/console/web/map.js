@@ -3,21 +3,24 @@
 import { formatQuery } from "/assets/api.js";
 import { atlas, projectPosition, unprojectPoint } from "/assets/atlas.js";
 import { getTitle } from "/assets/contacts.js";
-import { getElement } from "/assets/dom.js";
+import { createNode, getElement } from "/assets/dom.js";
 import { formatAge, formatCount, formatName, formatProbabilityPercent, formatPosition } from "/assets/format.js";
 import { getPositionAgeSeconds, isPhoneConnected } from "/assets/handheld.js";
 import { isHazard } from "/assets/hazards.js";
 import { createIncidentPoller } from "/assets/incidents.js";
 import { MissionMap, fillLegend } from "/assets/map.js";
-import { drawSelection, drawUncertainty } from "/assets/map-draw.js";
-import { INCIDENT_KINDS, SEARCH_CLASSES } from "/assets/map-style.js";
+import { drawSelection, drawUncertainty, strokeWithEdge, traceCircle } from "/assets/map-draw.js";
+import { ASSIGNED_COLOR, DONE_COLOR, INCIDENT_KINDS, SEARCH_CLASSES } from "/assets/map-style.js";
 import { leaveRoute } from "/assets/navigation.js";
 import { memoize, onChange, state } from "/assets/state.js";
+import { isTaskDone } from "/assets/task-state.js";
 import * as draw from "./draw.js";
 import { describeDrone, formatHandling, formatPhoneContact, formatReportAge, formatText, formatTitle } from "./format.js";
 import { listing, selectIncident, selectIncidents, selection } from "./listing.js";
+import { createDraftCard, getSectorDraft, setSectorDraft } from "./sector-draft.js";
 import { COVERAGE_CLASSES, DRONE_STATES, LINK_CLASSES, PHONE_STATES } from "./style.js";
 import { swarm } from "./swarm.js";
+import { formatAssignee, formatShare, listCountedTasks, work } from "./task-list.js";
 
 // A fit leaves a margin, so clusters of this size place every finding on the screen.
 const EXTENT_CELL_METRES = 256;
@@ -55,19 +58,26 @@ class SwarmMap extends MissionMap {
   #pointer = null;
   /** @type {Point | null} */
   #focus = null;
+  #awaitedID = "";
 
   constructor() {
     super();
     fillLegend("link-legend", LINK_CLASSES, "━");
     fillLegend("handheld-legend", [...COVERAGE_CLASSES, ...Object.values(PHONE_STATES)], "▪");
     fillLegend("drone-legend", Object.values(DRONE_STATES).map((state) => ({ ...state, symbol: state.isFresh ? "▲" : "△" })));
-    fillLegend("incident-legend", Object.values(INCIDENT_KINDS));
+    fillLegend("incident-legend", Object.values(INCIDENT_KINDS).filter((style) => style !== INCIDENT_KINDS.sector));
+    fillLegend("sector-legend", [{ ...INCIDENT_KINDS.sector, label: "not assigned" }, { color: ASSIGNED_COLOR, label: "assigned" }, { color: DONE_COLOR, label: "reported done" }], "▢");
     fillLegend("search-legend", SEARCH_CLASSES, "■");
     this.legend.open = innerWidth >= MIN_LEGEND_WIDTH_PIXELS;
   }
 
   /** @param {Pixel} pointer */
   handleClick(pointer) {
+    const [draft, position] = [getSectorDraft(), this.getSpotPosition()];
+    if (draft) {
+      if (position) setSectorDraft({ ...draft, outline: [...draft.outline, [position.longitude, position.latitude]] });
+      return this.setSpot(null);
+    }
     this.#focus = null;
     this.handleHover(pointer);
     this.onClick(this.viewport.toWorld(pointer), this.#findNearest(swarm.view?.drones ?? [], pointer)?.id);
@@ -83,6 +93,60 @@ class SwarmMap extends MissionMap {
     this.legend.open &&= innerWidth >= MIN_LEGEND_WIDTH_PIXELS; // beside the details, it would reach the center
     super.focus(at);
     this.reveal();
+  }
+
+  /** @param {Incident} sector */
+  openSector(sector) {
+    selectIncident(sector.id, sector);
+    this.focusSelection();
+  }
+
+  /** Moves to the selected incident once that has loaded. */
+  focusSelection() {
+    this.#awaitedID = selection.id;
+    this.reveal();
+  }
+
+  applyAwaitedFocus() {
+    const { id, incident } = selection;
+    if (!incident || id !== this.#awaitedID) return;
+    this.#awaitedID = "";
+    this.setSpot(null);
+    if (incident.kind === "sector") this.focusOutline(incident.marker?.outline);
+    else if (incident.at) this.focus(incident.at);
+  }
+
+  listAreas() {
+    const getRank = (/** @type {MapArea} */ { color, isSelected }) => (isSelected ? 3 : [DONE_COLOR, ASSIGNED_COLOR].indexOf(color) + 1);
+    return this.sectors.incidents.map((sector) => {
+      const tasks = listCountedTasks(sector);
+      const active = tasks.filter((task) => !isTaskDone(task));
+      const color = active.length ? ASSIGNED_COLOR : tasks.length ? DONE_COLOR : INCIDENT_KINDS.sector.color;
+      const label = [sector.name, active.length ? active.map(formatAssignee).join(", ") : tasks.length && "done", formatShare(sector, true)].filter(Boolean).join("\n");
+      return { outline: sector.marker?.outline ?? [], position: sector.position, color, label, isSelected: sector.id === selection.id };
+    }).sort((a, b) => getRank(a) - getRank(b));
+  }
+
+  createSpotDetails() {
+    return [super.createSpotDetails(), createNode("div.row.wrap", {}, this.sectors.incidents.filter(({ marker }) => this.hasSpotWithin(marker?.outline)).map((sector) => (
+      createNode("button.small", { key: sector.id, click: () => this.openSector(sector) }, formatTitle(sector)))))];
+  }
+
+  createIdleControls() {
+    return createDraftCard();
+  }
+
+  /** @param {CanvasRenderingContext2D} context */
+  #drawDraft(context) {
+    const pixels = this.locateOutline(getSectorDraft()?.outline).map((corner) => this.viewport.toScreen(corner));
+    context.beginPath();
+    pixels.forEach((pixel) => context.lineTo(...pixel));
+    context.closePath();
+    strokeWithEdge(context, INCIDENT_KINDS.sector.color, 2);
+    for (const pixel of pixels) {
+      traceCircle(context, pixel, 3);
+      strokeWithEdge(context, INCIDENT_KINDS.sector.color, 2);
+    }
   }
 
   /** Leaves the review, and scrolls a narrow screen to the map. */
@@ -116,12 +180,14 @@ class SwarmMap extends MissionMap {
     for (const at of [this.#focus, view.drones.find(({ id }) => id === this.selectedDroneID)?.at]) {
       if (at) drawSelection(context, viewport, at);
     }
+    this.#drawDraft(context);
     this.handleHover(this.#pointer);
   }
 
   listFitPoints() {
     const { view } = swarm;
-    return view ? [view.command_post, ...[...view.drones, ...view.pinned, ...loaded.extent].map((item) => item.at), ...view.handhelds.map(([, x, y]) => ({ x, y }))] : [];
+    const corners = this.sectors.incidents.flatMap(({ marker }) => this.locateOutline(marker?.outline));
+    return view ? [view.command_post, ...corners, ...[...view.drones, ...view.pinned, ...loaded.extent].map((item) => item.at), ...view.handhelds.map(([, x, y]) => ({ x, y }))] : [];
   }
 
   /** Leaves out the clusters of hazards, which have their own symbols. */
@@ -193,4 +259,5 @@ export const clusterPoller = createIncidentPoller(() => {
 export const extentPoller = createIncidentPoller(
   () => map.viewport.isFollowing && `/v1/console/clusters?status=open&cell_m=${EXTENT_CELL_METRES}`, ({ clusters }) => (loaded.extent = clusters));
 
-onChange(memoize(() => [swarm.view, loaded.clusters, loaded.extent, selection.incident], () => map.requestDraw()));
+onChange(() => map.applyAwaitedFocus());
+onChange(memoize(() => [swarm.view, loaded.clusters, loaded.extent, selection.incident, work.tasks, work.shares, getSectorDraft()], () => map.requestDraw()));

@@ -6,12 +6,14 @@ import { dismissEndings, listEndings } from "/assets/endings.js";
 import { formatCount, formatStatus, joinParts } from "/assets/format.js";
 import { INCIDENT_KINDS } from "/assets/map-style.js";
 import { onChange, scheduleRender } from "/assets/state.js";
+import { describeTask } from "/assets/task-state.js";
 import { openIncident } from "./details.js";
 import { formatHandling, formatSender, formatTitle } from "./format.js";
 import { createIncidentCard } from "./incidents.js";
 import { selectIncident } from "./listing.js";
 import { dismissFailure, listFailures } from "./responses.js";
 import { countUrgentMessages, swarm } from "./swarm.js";
+import { listTasksOf } from "./task-list.js";
 
 // Likely findings sound at most this often.
 const FINDING_ALARM_INTERVAL_MS = 30_000;
@@ -40,7 +42,7 @@ const getAlarmID = (incident) => incident.message_ids?.at(-1) ?? incident.id;
 function createHandledCard(incident) {
   return createNode("article.entry", { key: incident.id, style: { "--entry-color": INCIDENT_KINDS.mayday.color } },
     createNode("button.link", { click: () => openIncident(incident) }, formatTitle(incident)),
-    createNode("p.muted.single-line", {}, joinParts(formatHandling(incident), incident.text)));
+    createNode("p.muted.single-line", {}, joinParts(...listTasksOf(incident).map((task) => describeTask(task).text), formatHandling(incident), incident.text)));
 }
 
 /** @param {import("./responses.js").Failure} failure */

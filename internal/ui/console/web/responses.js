@@ -1,7 +1,7 @@
 // The operator's responses to incidents, and their failures. Those to one incident are sent one after the other.
 
 import { Problem, createKey, formatQuery, getErrorText, isRefusal, requestJSON } from "/assets/api.js";
-import { scheduleRender } from "/assets/state.js";
+import { scheduleRender, state } from "/assets/state.js";
 import { formatTitle } from "./format.js";
 import { refreshIncidents, selectIncident, selection } from "./listing.js";
 import { loadSessionValue, saveSessionValue } from "./session.js";
@@ -64,7 +64,7 @@ async function postResponse(incident, response, actionID) {
   const fields = { incident: incident.id, latest_message_id: incident.message_ids?.at(-1), ...response };
   const [intent, previous] = [JSON.stringify(fields), unansweredRequests[incident.id]];
   const isRepeat = previous?.intent === intent && (response.text || previous.actionID === actionID);
-  const request = previous && isRepeat ? previous : { intent, actionID, key: createKey(), body: JSON.stringify({ ...fields, latest_action_id: actionID }) };
+  const request = previous && isRepeat ? previous : { intent, actionID, key: createKey(), body: JSON.stringify({ ...fields, latest_action_id: actionID, operator: state.operator || undefined }) };
   saveRequest(incident.id, request);
   /** @type {Incident} */
   const updated = await requestJSON("/v1/console/responses", { method: "POST", headers: { "Idempotency-Key": request.key }, body: request.body }).catch((error) => {

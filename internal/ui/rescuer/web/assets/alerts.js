@@ -14,6 +14,8 @@ import { createOrigin, createReports } from "./reports.js";
 import { createResponses } from "./responses.js";
 import { onChange, state } from "./state.js";
 import { loadValue, saveValue } from "./storage.js";
+import { isTaskDone } from "./task-state.js";
+import { createIncidentProgress, createTaskCards, listOpenMarkerTasks } from "./tasks.js";
 import { createActionButton, createCount, createMapButton, createMarkerFields, createOffsetPager } from "./widgets.js";
 
 const SHOWN_POSITION_LIMIT = 100;
@@ -100,6 +102,7 @@ function createAssignmentCard(incident) {
     createNode("h3", {}, "Assigned to you"),
     createNode("p.text", {}, incident.briefing?.subject ?? formatSubject(incident)),
     createDestination(getAssignmentLocation(incident)),
+    createIncidentProgress(incident),
     createMapButton(getAssignmentLocation(incident)),
     createResponses(incident));
 }
@@ -145,11 +148,13 @@ function renderAlerts() {
   const [active, ended] = [emergencies.filter(isOpen), emergencies.filter((incident) => !isOpen(incident))];
   const [assignments, answers] = [answered.filter(isOwnAssignment), answered.filter((incident) => !isOwnAssignment(incident))];
   const list = getElement("alert-list");
-  render(getElement("alert-count"), createCount(active.length + assignments.length + (hasUnseenFindings() ? log.alerts?.likely_count ?? 0 : 0)));
+  const taskCount = listOpenMarkerTasks().filter((task) => !isTaskDone(task)).length;
+  render(getElement("alert-count"), createCount(active.length + assignments.length + taskCount + (hasUnseenFindings() ? log.alerts?.likely_count ?? 0 : 0)));
   if (!list.offsetParent) return; // a hidden view must not request pictures over the radio
   render(list,
     active.map(createEmergencyCard),
     assignments.map(createAssignmentCard),
+    createTaskCards(),
     ended.slice(0, PROMINENT_COUNT).map(createEmergencyCard),
     answers.slice(0, PROMINENT_COUNT).map(createAnswerCard),
     createReports(),

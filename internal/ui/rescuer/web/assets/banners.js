@@ -13,6 +13,8 @@ import { createOwnMaydayBanner, isMaydayUnanswered, listCancellationNotices } fr
 import { selectReports } from "./reports.js";
 import { memoize, onChange, state } from "./state.js";
 import { loadValue, saveValue } from "./storage.js";
+import { isTaskDone, isTaskOpen } from "./task-state.js";
+import { listMarkerTasks } from "./tasks.js";
 
 /** @typedef {import("./alarm.js").Alarm & {style?: string, isMinor?: boolean, open?: () => void, dismiss?: () => void, coveredIDs?: string[]}} Notice */
 
@@ -36,7 +38,7 @@ let findingBannerCursor = 0;
 
 /** Names what an answer is about, so that nobody takes it for the answer to a later mayday. @param {Incident} incident */
 function formatTopic(incident) {
-  const noun = { mayday: "Mayday", survivor: "Finding", message: "Message", marker: "Marker", reference: "" }[incident.kind];
+  const noun = { mayday: "Mayday", survivor: "Finding", message: "Message", marker: "Marker", sector: "Sector", reference: "" }[incident.kind];
   return noun ? `${noun} of ${formatTime(incident.sent_at)}` : "Other incident";
 }
 
@@ -124,6 +126,20 @@ function listWithdrawalNotices() {
   }] : [];
 }
 
+/** Returns the unseen notices of the tasks that are new or changed, and of those that have ended before they were done. @returns {Notice[][]} */
+function listTaskNotices() {
+  const tasks = listMarkerTasks().filter((task) => !isTaskDone(task));
+  const getID = (/** @type {Task} */ { id, marker }) => `task ${id} ${marker?.version}`;
+  const open = tasks.filter(isTaskOpen).filter((task) => isUnseen({ id: getID(task) })).map((task) => ({
+    id: getID(task), title: isUnseen({ id: `task ${task.id}` }) ? "New task" : "Your task has changed", text: joinParts(task.title, task.text), style: "warning",
+    coveredIDs: [getID(task), `task ${task.id}`], open: () => revealAlert(`task-${task.id}`),
+  }));
+  const ended = tasks.filter((task) => !isTaskOpen(task)).map((task) => ({
+    id: `${task.released ? `task ${task.id}` : getID(task)} end`, title: `Stop: ${task.released ? "no longer assigned to you" : "its marker is deleted"}`, text: task.title, style: "warning",
+  })).filter(isUnseen);
+  return [mergeBurst(ended, (count) => ({ title: `Stop: ${count} tasks have ended`, text: ended.map(({ text }) => text).join(", ") })), open];
+}
+
 /** Returns the notices of each kind. */
 function listNotices() {
   const emergencies = listEmergencies();
@@ -139,7 +155,7 @@ function listNotices() {
   const endSuffix = (log.alerts?.maydays ?? []).filter((incident) => !isOpen(incident)).length >= MAX_ENDED_COUNT ? " or more" : "";
   return {
     maydays: [...mergeBurst(unseenMaydays, (count) => ({ title: `${count} new MAYDAYS`, text: `Nearest: ${unseenMaydays[0].title}` })), ...maydays.filter((notice) => !isUnseen(notice))],
-    others: [listCancellationNotices().filter(isUnseen), urgent, answers],
+    others: [listCancellationNotices().filter(isUnseen), urgent, answers, ...listTaskNotices()],
     minor: [listFindingNotices(), listWithdrawalNotices(), mergeBurst(ends.filter(isUnseen), (count) => ({ title: `${count}${endSuffix} maydays have ended` }))],
   };
 }
@@ -152,7 +168,7 @@ function createBanner([notice, ...others]) {
     else saveValue("seen", [...loadSeenIDs(), ...notice.coveredIDs ?? [notice.id]].slice(-MAX_SEEN_IDS));
     notice.open?.();
   };
-  return createNode(`div.banner.row.${notice.style ?? ""}.${notice.isEmergency && isUnseen(notice) ? "unseen" : ""}`, { key: notice.coveredIDs ? `burst ${notice.style}` : notice.id },
+  return createNode(`div.banner.row.${notice.style ?? ""}.${notice.isEmergency && isUnseen(notice) ? "unseen" : ""}`, { key: (notice.coveredIDs?.length ?? 0) >= BURST_COUNT ? `burst ${notice.style}` : notice.id },
     createNode("div.grow", {},
       createNode("h3", {}, notice.title, others.length && ` (+${others.length} more)`),
       notice.text && createNode(notice.open ? "p.single-line" : "p.text", {}, notice.text)),

@@ -8,7 +8,7 @@ function showDialog(text, buttons) {
   const dialog = document.body.appendChild(document.createElement("dialog"));
   dialog.setAttribute("role", "alertdialog");
   dialog.setAttribute("aria-label", text);
-  render(dialog, createNode("form", { method: "dialog" }, createNode("p", {}, text), buttons));
+  render(dialog, createNode("form", { method: "dialog" }, createNode("p.text", {}, text), buttons));
   dialog.showModal();
   guardMovedButtons();
   return new Promise((resolve) => dialog.addEventListener("close", () => {

@@ -35,6 +35,8 @@ export const formatPositionOwner = (source) => POSITION_OWNERS[source ?? ""] ?? 
 export const formatTeam = (team) => team.replace(/^(team[-_ ]?)?/i, "Team ");
 /** Phones of different handhelds may have the same callsign. @param {{callsign: string, handheld?: string}} person */
 export const formatName = ({ callsign, handheld }) => (handheld ? `${callsign} (${handheld})` : callsign);
+/** @param {{callsign: string, handheld?: string, operator?: string}} author */
+export const formatAuthor = (author) => (author.operator ? `${author.operator} at ${formatName(author)}` : formatName(author));
 /** @param {unknown[]} parts */
 export const joinParts = (...parts) => parts.filter(Boolean).join(" · ");
 

@@ -40,7 +40,7 @@ export function openHazardDialog(position, source, where) {
     createNode("button", { autofocus: true }, "Close")));
   dialog.addEventListener("close", () => {
     const remarks = [dialog.querySelector("input")?.value.trim(), source].filter(Boolean).join("\n");
-    const data = { uid: UID_PREFIX + createKey(), name: `Hazard: ${dialog.returnValue}`, position, remarks, ...TAK_STYLE };
+    const data = { uid: UID_PREFIX + createKey(), name: `Hazard: ${dialog.returnValue}`, position, remarks, operator: state.operator || undefined, ...TAK_STYLE };
     dialog.remove();
     if (dialog.returnValue) sendMessage(["all"], { content_type: MARKER, data });
   });

@@ -22,6 +22,7 @@ import { reportPoller } from "./reports.js";
 import { startSetup } from "./setup.js";
 import { onChange, state } from "./state.js";
 import { loadValue, saveValue } from "./storage.js";
+import { taskPoller } from "./tasks.js";
 import { videoPoller } from "./videos.js";
 import { createLabel } from "./widgets.js";
 
@@ -66,7 +67,7 @@ followInbox(() => {
   saveUnread();
   alertPoller.wake();
 }, rewindSavedCursors);
-[alertPoller, maydayPoller, jobPoller, videoPoller, reportPoller, markerPoller, lookupPoller, createEndingPoller("survivor")].forEach((poller) => poller.start());
+[alertPoller, maydayPoller, jobPoller, videoPoller, reportPoller, markerPoller, taskPoller, lookupPoller, createEndingPoller("survivor")].forEach((poller) => poller.start());
 startLocation();
 startMap();
 startSetup();

@@ -61,15 +61,15 @@ export function drawGrid(context, viewport) {
 
 /**
  * Over tiles, the ground is also hatched, because a plain green could be a forest.
- * @param {Context} context @param {Viewport} viewport @param {SearchedGround} searched @param {boolean} isHatched
+ * @param {Context} context @param {Viewport} viewport @param {SearchedGround} searched @param {number} hatchOpacity zero without tiles
  */
-export function drawSearchedGround(context, viewport, { image, bounds: { left, right, bottom, top } }, isHatched) {
+export function drawSearchedGround(context, viewport, { image, bounds: { left, right, bottom, top } }, hatchOpacity) {
   const drawImage = (/** @type {Context} */ target) => {
     target.imageSmoothingEnabled = (right - left) * viewport.scale < image.width; // a reduction must not skip a narrow gap
     target.drawImage(image, viewport.toScreenX(left), viewport.toScreenY(top), (right - left) * viewport.scale, (top - bottom) * viewport.scale);
   };
   drawImage(context);
-  if (!isHatched) return;
+  if (!hatchOpacity) return;
   const layer = hatchLayer.begin(context);
   for (let count = 0; count < HATCH_COPY_COUNT; count++) drawImage(layer);
   const fillStripes = (/** @type {GlobalCompositeOperation} */ operation, /** @type {number} */ start, /** @type {number} */ height) => {
@@ -78,7 +78,7 @@ export function drawSearchedGround(context, viewport, { image, bounds: { left, r
   };
   fillStripes("source-atop", 3, 1);
   fillStripes("destination-out", 4, HATCH_PERIOD_PIXELS - 4);
-  hatchLayer.end(context);
+  hatchLayer.end(context, hatchOpacity);
 }
 
 /** Draws the circle within which a position is expected. @param {Context} context @param {Viewport} viewport @param {Point} at @param {number | undefined} metres @param {string} color */
@@ -130,6 +130,29 @@ export function drawFeatures(context, viewport, features) {
     context.fillStyle = `${BACKGROUND_COLOR}c8`;
     context.fillRect(x - width / 2 - 3, y - LABEL_HEIGHT_PIXELS / 2 - 1, width + 6, LABEL_HEIGHT_PIXELS + 1);
     Object.assign(context, { textAlign: "center", textBaseline: "middle", fillStyle: "#ffffff" }).fillText(text, x, y);
+  }
+  context.restore();
+}
+
+/**
+ * Draws the last of areas on top. One that is narrower than its label gets only the label's first part, or none.
+ * @param {Context} context @param {Viewport} viewport @param {(MapArea & {corners: Point[], at?: Point})[]} areas
+ */
+export function drawAreas(context, viewport, areas) {
+  context.save();
+  Object.assign(context, { font: "600 12px system-ui, sans-serif", lineJoin: "round" });
+  for (const { corners, color, isSelected } of areas) {
+    context.beginPath();
+    for (const corner of corners) context.lineTo(...viewport.toScreen(corner));
+    context.closePath();
+    strokeWithEdge(context, color, isSelected ? 3.5 : 1.5);
+  }
+  for (const { corners, color, at, label = "" } of areas) {
+    const columns = corners.map(({ x }) => x * viewport.scale);
+    const lines = label.split("\n").filter((line) => line && context.measureText(line).width < Math.max(...columns) - Math.min(...columns));
+    if (at && label.startsWith(lines[0]) && isVisible(viewport, viewport.toScreen(at), viewport.width)) {
+      lines.forEach((line, index) => drawLabel(context, line, viewport.toScreenX(at.x), viewport.toScreenY(at.y) + (index - (lines.length - 1) / 2) * LABEL_HEIGHT_PIXELS, color));
+    }
   }
   context.restore();
 }

@@ -10,7 +10,10 @@ export const INCIDENT_KINDS = {
   unlikely: { color: "#8f9a6b", label: "less probable finding", symbol: "?" },
   hazard: { color: "#ffd400", label: "hazard", symbol: "▲", glyph: "!", cornerCount: 3 },
   marker: { color: "#7fb7ff", label: "marker", symbol: "◆", glyph: "", cornerCount: 4 },
+  sector: { color: "#5ee7ff", label: "sector", symbol: "▢" },
 };
+
+export const [ASSIGNED_COLOR, DONE_COLOR] = ["#ff7bf0", "#ffffff"];
 
 export const SEARCH_CLASSES = [
   { color: "#2f7a4d", label: "seen well" },

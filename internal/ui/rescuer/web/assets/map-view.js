@@ -10,10 +10,12 @@ import { createHazardActions, openHazardDialog } from "./hazards.js";
 import { createIncidentPoller, isOpen, isOwnAssignment, log } from "./incidents.js";
 import { describeOwnPosition, getDirection } from "./location.js";
 import { MissionMap, fillLegend, isExpired } from "./map.js";
-import { INCIDENT_KINDS, SEARCH_CLASSES } from "./map-style.js";
+import { ASSIGNED_COLOR, INCIDENT_KINDS, SEARCH_CLASSES } from "./map-style.js";
 import { getRoute, leaveRoute } from "./navigation.js";
 import { createOrigin } from "./reports.js";
 import { onChange, state } from "./state.js";
+import { isTaskDone } from "./task-state.js";
+import { createIncidentProgress, createTaskDetails, listOpenMarkerTasks } from "./tasks.js";
 import { createCoordinates, createMarkerFields } from "./widgets.js";
 
 const MAX_FINDING_COUNT = 100;
@@ -25,7 +27,7 @@ const STALE_POSITION_SECONDS = 60;
 const STYLES = {
   own: { color: "#3d9bff", label: "you", symbol: "●", glyph: "" },
   team: { color: "#ffffff", label: "your team", symbol: "●", glyph: "" },
-  assignment: { color: "#ff7bf0", label: "assigned to you", symbol: "★" },
+  assignment: { color: ASSIGNED_COLOR, label: "assigned to you", symbol: "★" },
 };
 
 let findings = { incidents: /** @type {Incident[]} */ ([]), match_count: 0 };
@@ -49,8 +51,12 @@ const createIncidentFeature = (incident, located, style, label, createDetails) =
 
 /** @returns {MapFeature[]} */
 function listAssignments() {
-  return (log.alerts?.answered ?? []).filter(isOwnAssignment).map((incident) => createIncidentFeature(incident, getAssignmentLocation(incident), STYLES.assignment, "Assigned to you",
-    () => createIncidentDetails("Assigned to you", incident, getAssignmentLocation(incident), incident.briefing?.subject ?? formatSubject(incident))));
+  return [
+    ...(log.alerts?.answered ?? []).filter(isOwnAssignment).map((incident) => createIncidentFeature(incident, getAssignmentLocation(incident), STYLES.assignment, "Assigned to you",
+      () => [createIncidentDetails("Assigned to you", incident, getAssignmentLocation(incident), incident.briefing?.subject ?? formatSubject(incident)), createIncidentProgress(incident)])),
+    ...listOpenMarkerTasks().filter(({ marker }) => !marker.outline).map((task) => (
+      { position: task.marker.position, style: STYLES.assignment, label: `Your task: ${task.title}`, createDetails: () => createTaskDetails(task) })),
+  ];
 }
 
 /** @returns {MapFeature[]} */
@@ -101,6 +107,8 @@ function getOwnFeature() {
   };
 }
 
+const listOwnSectors = () => listOpenMarkerTasks().filter(({ marker }) => marker.outline);
+
 class RescuerMap extends MissionMap {
   footerPixels = 70;
 
@@ -119,10 +127,18 @@ class RescuerMap extends MissionMap {
     this.drawFeatures(context, this.#listFeatures());
   }
 
+  listAreas() {
+    const own = listOwnSectors().map((task) => ({
+      outline: task.marker.outline ?? [], position: task.marker.position, color: ASSIGNED_COLOR, label: `${task.title}\n${isTaskDone(task) ? "done" : "your task"}`, isSelected: !isTaskDone(task),
+    }));
+    return [...super.listAreas().filter((area) => !own.some(({ outline }) => String(outline) === String(area.outline))), ...own];
+  }
+
   /** Maydays go to all hands, so they may be far from this team. */
   listFitPoints() {
     const near = this.locateFeatures([getOwnFeature(), ...listAssignments(), ...listTeam(), ...(hasFewFindings() ? listFindings() : [])]);
-    return (near.length ? near : this.locateFeatures(listMaydays())).map(({ at }) => at);
+    const points = [...near.map(({ at }) => at), ...listOwnSectors().flatMap(({ marker }) => this.locateOutline(marker.outline))];
+    return points.length ? points : this.locateFeatures(listMaydays()).map(({ at }) => at);
   }
 
   createButtons() {
@@ -151,14 +167,20 @@ class RescuerMap extends MissionMap {
   createSpotDetails() {
     const { at, radiusMetres } = this.spot ?? { at: { x: 0, y: 0 }, radiusMetres: 0 };
     const hits = this.locateFeatures(this.#listFeatures()).filter((feature) => Math.hypot(feature.at.x - at.x, feature.at.y - at.y) <= radiusMetres);
-    if (!hits.length) return [createNode("p.direction", {}, joinParts("Selected spot", getDirection(this.getSpotPosition()))), super.createSpotDetails()];
+    if (!hits.length) {
+      const sectorNames = this.sectors.incidents.filter(({ marker }) => this.hasSpotWithin(marker?.outline)).map(({ name = "" }) => `in sector ${name}`);
+      return [
+        listOwnSectors().filter(({ marker }) => this.hasSpotWithin(marker.outline)).map((task) => createNode("article", { key: task.id }, createTaskDetails(task))),
+        createNode("article", {}, createNode("p.direction", {}, joinParts("Selected spot", getDirection(this.getSpotPosition()), ...sectorNames)), super.createSpotDetails()),
+      ];
+    }
     return [
       hits.slice(0, MAX_DETAIL_COUNT).map((feature) => createNode("article", {}, feature.createDetails?.())),
       hits.length > MAX_DETAIL_COUNT && createNode("p.muted", {}, `${hits.length - MAX_DETAIL_COUNT} more are here. Zoom in.`),
     ];
   }
 
-  createHazardButton() {
+  createIdleControls() {
     const { position, ageSeconds, isHandheld } = describeOwnPosition();
     if (!position || ageSeconds >= STALE_POSITION_SECONDS) return createNode("button.hazard", { disabled: true }, "Tap the map to mark a hazard");
     const [source, where] = isHandheld && state.status.phone
@@ -183,8 +205,10 @@ onChange(() => {
   const [latitude, longitude] = (getRoute().focus ?? "").split(",").map(parseFloat);
   if (atlas.origin && isPosition({ latitude, longitude })) {
     leaveRoute("focus");
-    map.focus(projectPosition(atlas.origin, { latitude, longitude }));
-    map.setSpot(map.viewport.center);
+    const sector = listOwnSectors().find(({ marker: { position } }) => position?.latitude === latitude && position.longitude === longitude);
+    if (sector) map.focusOutline(sector.marker.outline);
+    else map.focus(projectPosition(atlas.origin, { latitude, longitude }));
+    map.setSpot(sector ? null : map.viewport.center);
   }
   map.requestDraw();
 });

@@ -1,4 +1,4 @@
-// The map of both pages: tiles, searched ground, markers, hazards, the selected spot and the controls. Each page's
+// The map of both pages: tiles, searched ground, sectors, markers, hazards, the selected spot and the controls. Each page's
 // subclass adds its own layers.
 
 import { formatQuery } from "./api.js";
@@ -8,7 +8,7 @@ import { createNode, getElement, render } from "./dom.js";
 import { formatCount, isPosition } from "./format.js";
 import { createHazardNotes, isHazard, listUnsentHazards, openHazardDialog } from "./hazards.js";
 import { createIncidentPoller } from "./incidents.js";
-import { drawBackground, drawFeatures, drawGrid, drawSearchedGround, drawSelection } from "./map-draw.js";
+import { drawAreas, drawBackground, drawFeatures, drawGrid, drawSearchedGround, drawSelection } from "./map-draw.js";
 import { INCIDENT_KINDS } from "./map-style.js";
 import { memoize, onChange, scheduleRender, state } from "./state.js";
 import { TileLayer } from "./tiles.js";
@@ -16,7 +16,7 @@ import { getDataURL } from "./viewer.js";
 import { Viewport } from "./viewport.js";
 import { createCoordinates, createLabel } from "./widgets.js";
 
-const MAX_MARKER_COUNT = 300;
+const [MAX_MARKER_COUNT, MAX_SECTOR_COUNT] = [300, 1000];
 const ZOOM_FACTOR = 1.5;
 const FOCUS_SCALE = 0.2;
 // Incidents within about this distance on the screen form one cluster.
@@ -44,6 +44,7 @@ export class MissionMap {
   searched = null;
   /** The open markers around the visible area. */
   markers = { incidents: /** @type {Incident[]} */ ([]), match_count: 0 };
+  sectors = { incidents: /** @type {Incident[]} */ ([]), match_count: 0 };
   /** @type {{at: Point, radiusMetres: number} | null} where the user has tapped */
   spot = null;
   tiles = new TileLayer(() => this.requestDraw());
@@ -57,6 +58,8 @@ export class MissionMap {
   });
   /** @type {Bounds | null} */
   #bounds = null;
+  /** @type {Bounds | null} fitted at the next drawing, when the canvas has its new size */
+  #focusedBounds = null;
   #isDrawPending = false;
   /** @type {object | null} */
   #uncoveredSpot = null;
@@ -76,7 +79,7 @@ export class MissionMap {
     }
     this.legend.ontoggle = () => this.requestDraw();
     onChange(() => this.#renderControls());
-    onChange(memoize(() => [atlas.maps, this.searched, this.markers.incidents, listUnsentHazards().length], () => this.requestDraw()));
+    onChange(memoize(() => [atlas.maps, this.searched, this.markers, this.sectors, listUnsentHazards().length], () => this.requestDraw()));
   }
 
   // A subclass overrides the next methods.
@@ -87,6 +90,8 @@ export class MissionMap {
   drawLayers(_context) {}
   /** @returns {(Point | null | undefined)[]} what a fit shows */
   listFitPoints() { return []; }
+  /** @returns {MapArea[]} */
+  listAreas() { return this.sectors.incidents.map(({ marker, position, name }) => ({ outline: marker?.outline ?? [], color: INCIDENT_KINDS.sector.color, position, label: name })); }
   /** @param {Pixel} _pointer */
   handleClick(_pointer) {}
   /** @param {Pixel | null} _pointer */
@@ -99,18 +104,20 @@ export class MissionMap {
   listNotes() { return []; }
   /** @returns {Children} the description of the selected spot */
   createSpotDetails() { return createCoordinates(this.getSpotPosition()); }
-  /** @returns {Children} the button that marks a hazard while no spot is selected */
-  createHazardButton() { return null; }
+  /** @returns {Children} what the footer shows while no spot is selected */
+  createIdleControls() { return null; }
 
   /** @param {import("./state.js").Poller[]} areaPollers further ones whose path depends on the visible area */
   start(areaPollers = []) {
     const markerPoller = createIncidentPoller(
       () => this.isShown() && state.basePath && `${state.basePath}/incidents?${formatQuery({ kind: "marker", status: "open", bounds: this.formatVisibleBounds(), limit: MAX_MARKER_COUNT })}`,
-      (page) => (this.markers = page));
+      (page) => void (this.markers = page));
     const groundPoller = createIncidentPoller(
       () => this.isShown() && this.getCoveragePath() && `${this.getCoveragePath()}?bounds=${this.formatVisibleBounds()}`, (searched) => this.#setSearchedGround(searched));
+    const sectorPoller = createIncidentPoller(
+      () => state.basePath && `${state.basePath}/incidents?kind=sector&status=open&limit=${MAX_SECTOR_COUNT}`, (page) => void (this.sectors = page));
     this.#areaPollers = [markerPoller, groundPoller, ...areaPollers];
-    [atlasPoller, ...this.#areaPollers].forEach((poller) => poller.start());
+    [atlasPoller, sectorPoller, ...this.#areaPollers].forEach((poller) => poller.start());
     onChange(memoize(() => [listUnsentHazards().length], () => markerPoller.refresh()));
   }
 
@@ -164,6 +171,29 @@ export class MissionMap {
     return features.flatMap((feature) => (origin && isPosition(feature.position) ? [{ ...feature, at: projectPosition(origin, feature.position) }] : []));
   }
 
+  /** @param {Outline | undefined} outline @returns {Point[]} */
+  locateOutline(outline = []) {
+    const { origin } = atlas;
+    return origin ? outline.map(([longitude, latitude]) => projectPosition(origin, { latitude, longitude })) : [];
+  }
+
+  /** Reports, by the even-odd rule, whether the selected spot is within outline. @param {Outline | undefined} outline */
+  hasSpotWithin(outline) {
+    const [corners, { x, y } = { x: NaN, y: NaN }] = [this.locateOutline(outline), this.spot?.at];
+    return corners.filter((a, index) => {
+      const b = corners[(index + 1) % corners.length];
+      return a.y <= y !== b.y <= y && x < a.x + ((y - a.y) / (b.y - a.y)) * (b.x - a.x);
+    }).length % 2 === 1;
+  }
+
+  /** Zooms to an area. @param {Outline | undefined} outline */
+  focusOutline(outline) {
+    const corners = this.locateOutline(outline);
+    const [xs, ys] = [corners.map(({ x }) => x), corners.map(({ y }) => y)];
+    this.#focusedBounds = corners.length ? { left: Math.min(...xs), right: Math.max(...xs), bottom: Math.min(...ys), top: Math.max(...ys) } : null;
+    this.viewport.moveTo(this.viewport.center);
+  }
+
   /** @returns {MapFeature[]} the hazards, and then the other markers */
   listMarkerFeatures() {
     const unsent = listUnsentHazards().filter(({ data }) => !this.markers.incidents.some(({ marker }) => marker?.uid === data.uid));
@@ -185,20 +215,25 @@ export class MissionMap {
     this.#isDrawPending = true;
     requestAnimationFrame(() => {
       this.#isDrawPending = false;
-      if (this.viewport.width && this.viewport.height) this.#draw();
+      this.#draw();
     });
   }
 
   #draw() {
     const { viewport, layers } = this;
+    [viewport.width, viewport.height] = [this.canvas.clientWidth, this.canvas.clientHeight]; // the viewport observes a new size only after this frame
+    if (!viewport.width || !viewport.height) return;
     const context = beginDrawing(this.canvas);
     drawBackground(context, viewport);
     if (!atlas.origin) return;
     if (viewport.isFollowing) this.#fit();
+    else if (this.#focusedBounds) viewport.fit(this.#focusedBounds, 0, this.footerPixels);
+    this.#focusedBounds = null;
     this.drawBase(context);
     if (layers.tiles) this.tiles.draw(context, viewport, this.tileOpacity);
-    if (layers.searched && this.searched?.has_ground) drawSearchedGround(context, viewport, this.searched, layers.tiles && this.tiles.status.hasTiles);
+    if (layers.searched && this.searched?.has_ground) drawSearchedGround(context, viewport, this.searched, layers.tiles && this.tiles.status.hasTiles ? this.tileOpacity : 0);
     drawGrid(context, viewport);
+    if (layers.sectors) drawAreas(context, viewport, this.listAreas().map((area) => ({ ...area, corners: this.locateOutline(area.outline), at: this.locateFeatures([area])[0]?.at })));
     this.drawLayers(context);
     if (this.spot) drawSelection(context, viewport, this.spot.at);
     if (this.#requestedBounds !== this.formatVisibleBounds()) this.#areaPollers.forEach((poller) => poller.wake());
@@ -216,7 +251,7 @@ export class MissionMap {
     this.viewport.fit(this.#bounds ?? { left: -1000, right: 1000, bottom: -1000, top: 1000 }, isLegendBeside ? this.legend.offsetWidth : 0, this.footerPixels);
   }
 
-  #startFollowing() {
+  startFollowing() {
     this.viewport.isFollowing = true;
     this.#bounds = null;
     this.requestDraw();
@@ -240,16 +275,17 @@ export class MissionMap {
   #renderControls() {
     if (!this.canvas.offsetParent) return;
     const omittedCount = this.markers.match_count - this.markers.incidents.length;
-    const notes = [...this.listNotes(), omittedCount && `Not shown: ${formatCount(omittedCount, "older marker")}, which may be hazards. Zoom in.`, ...atlas.faults, ...this.#listTileNotes()];
+    const notes = [...this.listNotes(), omittedCount && `Not shown: ${formatCount(omittedCount, "older marker")}, which may be hazards. Zoom in.`, ...atlas.faults, ...this.#listTileNotes(),
+      this.sectors.match_count > MAX_SECTOR_COUNT && `Not shown: ${formatCount(this.sectors.match_count - MAX_SECTOR_COUNT, "older sector")}.`];
     const attribution = atlas.maps.length ? [...new Set(atlas.maps.flatMap((map) => map.attribution ?? []))].join(" · ") : atlas.origin && "No offline map is installed.";
     render(getElement("zoom"),
       createNode("button", { id: "zoom-in", "aria-label": "Zoom in", click: () => this.viewport.zoom(ZOOM_FACTOR) }, "+"),
       createNode("button", { id: "zoom-out", "aria-label": "Zoom out", click: () => this.viewport.zoom(1 / ZOOM_FACTOR) }, "−"),
-      createNode("button", { id: "zoom-fit", click: () => this.#startFollowing() }, "Fit"),
+      createNode("button", { id: "zoom-fit", click: () => this.startFollowing() }, "Fit"),
       this.createButtons());
     render(getElement("map-footer"),
       createNode("div", { id: "map-notes", role: "status" }, createHazardNotes(), notes.map((text) => (text ? createLabel({ style: "waiting", text: String(text) }) : null))),
-      this.#createSpotCard() || this.createHazardButton(),
+      this.#createSpotCard() || this.createIdleControls(),
       createNode("p", { id: "map-attribution" }, attribution));
     this.#uncoverSpot();
   }
@@ -260,7 +296,7 @@ export class MissionMap {
     if (!card || !this.spot || this.spot === this.#uncoveredSpot) return;
     this.#uncoveredSpot = this.spot;
     const [{ left, top }, [x, y]] = [this.canvas.getBoundingClientRect(), this.viewport.toScreen(this.spot.at)];
-    const highest = Math.max(HIT_RADIUS_PIXELS, card.top - top - 2 * HIT_RADIUS_PIXELS);
+    const highest = Math.max(HIT_RADIUS_PIXELS, card.top - getElement("map-notes").offsetHeight - top - 2 * HIT_RADIUS_PIXELS);
     if (y > highest && left + x > card.left && left + x < card.right) this.viewport.pan(0, highest - y);
   }
 }

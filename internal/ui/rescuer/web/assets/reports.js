@@ -2,7 +2,7 @@
 
 import { formatQuery } from "./api.js";
 import { createNode } from "./dom.js";
-import { formatBatch, formatFinding, formatName, formatProbability, formatTime, isPosition, joinParts } from "./format.js";
+import { formatAuthor, formatBatch, formatFinding, formatProbability, formatTime, isPosition, joinParts } from "./format.js";
 import { createIncidentPoller, isOpen, log } from "./incidents.js";
 import { withdrawBatch } from "./jobs.js";
 import { getDirection } from "./location.js";
@@ -42,7 +42,7 @@ export function selectReports(changes, filterName = getFilterName()) {
 /** @param {Incident} incident */
 export function createOrigin(incident) {
   const further = incident.maydays?.slice(1).at(-1);
-  return createNode("p.muted", {}, createNode("bdi", {}, formatName(incident)), ` · ${formatTime(incident.sent_at)}`, further && `, again at ${formatTime(further.sent_at)}`);
+  return createNode("p.muted", {}, createNode("bdi", {}, formatAuthor({ ...incident, operator: incident.marker?.operator })), ` · ${formatTime(incident.sent_at)}`, further && `, again at ${formatTime(further.sent_at)}`);
 }
 
 /** @param {Sighting} sighting */

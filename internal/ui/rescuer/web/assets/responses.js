@@ -8,6 +8,6 @@ export function createResponses(incident) {
   const [latest, isNew] = [incident?.actions?.at(-1), incident?.status === "new"];
   return incident && latest && createNode("div.response", {},
     createNode(`p.state.${isNew ? "waiting" : "done"}`, {},
-      joinParts(`Command post: ${formatStatus(incident)}`, isNew ? incident.kind === "mayday" && "latest mayday" : formatTime(latest.sent_at))),
+      joinParts(`Command post: ${formatStatus(incident)}`, isNew ? incident.kind === "mayday" && "latest mayday" : formatTime(latest.sent_at), !isNew && latest.operator)),
     incident.actions?.map(({ message_id: key, text, sent_at: sentAt }) => text && createNode("p.text", { key }, `${isNew ? `Earlier answer, ${formatTime(sentAt)}: ` : ""}“${text}”`)));
 }

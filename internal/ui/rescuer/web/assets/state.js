@@ -8,6 +8,8 @@ export const state = {
   /** @type {Status} has an empty address until the handheld first answers */
   status: { id: "", address: "", callsign: "", drones: [], inbox_cursor: 0, inbox_read_cursor: 0 },
   statusReceivedAt: 0,
+  /** The name of the person at the console, or "". */
+  operator: "",
   /** @type {Error & {status?: number} | null} why the handheld did not answer the latest status request */
   error: null,
   /** @type {Contact[]} */

@@ -25,13 +25,16 @@ export async function runAction(key, perform) {
   scheduleRender();
 }
 
+/** @param {string} key */
+export const getActionState = (key) => actions.get(key) ?? {};
+
 /**
  * Returns a button that is disabled while perform runs, and shows its failure.
  * @param {string} label
  * @param {() => Promise<unknown>} perform
  */
 export function createActionButton(label, perform, { key = label, style = "" } = {}) {
-  const { isRunning = false, error } = actions.get(key) ?? {};
+  const { isRunning = false, error } = getActionState(key);
   return [
     createNode(`button.${style}`, { key, type: "button", disabled: isRunning, click: () => runAction(key, perform) }, label),
     error && createNode("p.state.problem", { role: "alert" }, `Failed: ${error}`),

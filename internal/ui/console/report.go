@@ -1,0 +1,249 @@
+package console
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	_ "embed"
+	"fmt"
+	"html/template"
+	"math"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/mission/fold"
+	"github.com/vuhara/swarmnet/internal/mission/incident"
+	"github.com/vuhara/swarmnet/internal/ui/httpserver"
+)
+
+const (
+	defaultShiftHours     = 12
+	maxLoggedSubjectRunes = 200
+	reportTimeLayout      = "2006-01-02 15:04"
+)
+
+//go:embed report.html
+var reportSource string
+
+var reportTemplate = template.Must(template.New("report").Parse(reportSource))
+
+// reportTable is one section of the shift report.
+type reportTable struct {
+	Title    string
+	Headings []string
+	Rows     [][]string
+}
+
+// reportEntry is one line of the shift's log.
+type reportEntry struct {
+	at                    time.Time
+	author, subject, text string
+}
+
+// shiftReport is what the next shift needs: the present state, and what has happened since start.
+type shiftReport struct {
+	log      *incident.Log
+	location *time.Location
+	start    time.Time
+	entries  []reportEntry
+
+	Title   string
+	Summary []string
+	Tables  []reportTable
+}
+
+func formatAuthor(callsign, operator string) string {
+	if operator == "" {
+		return callsign
+	}
+	return operator + " at " + callsign
+}
+
+func formatAssignee(name, address string) string {
+	if strings.HasPrefix(address, client.AddressTeamPrefix) {
+		return incident.FormatTeam(name)
+	}
+	return name
+}
+
+func formatTaskState(task *fold.Task) string {
+	state := strings.ReplaceAll(string(task.State), "_", " ")
+	if task.State == fold.TaskAssigned {
+		state = "not accepted"
+	}
+	if task.IsOutdated {
+		state += " before its outline changed"
+	}
+	if !task.IsOpen() {
+		state += ", released"
+	}
+	return state
+}
+
+func formatReportPosition(position *client.Position, source string) string {
+	if position == nil {
+		return "unknown"
+	}
+	text := fmt.Sprintf("%.5f, %.5f", position.Latitude, position.Longitude)
+	if position.UncertaintyM > 0 {
+		text += fmt.Sprintf(" ±%.0f m", math.Ceil(position.UncertaintyM))
+	}
+	if source != "" && source != client.PositionSourceGround {
+		text += " (source: " + strings.ReplaceAll(source, "_", " ") + ")"
+	}
+	return text
+}
+
+func (r *shiftReport) formatTime(at time.Time) string {
+	return at.In(r.location).Format(reportTimeLayout)
+}
+
+func (r *shiftReport) addEntry(at time.Time, author, subject, text string) {
+	if runes := []rune(subject); len(runes) > maxLoggedSubjectRunes {
+		subject = string(runes[:maxLoggedSubjectRunes]) + "…"
+	}
+	if !at.Before(r.start) {
+		r.entries = append(r.entries, reportEntry{at, author, subject, text})
+	}
+}
+
+func (r *shiftReport) addStep(subject, assignee string, step fold.TaskStep) {
+	text := strings.TrimSuffix(assignee+": "+strings.ReplaceAll(string(step.State), "_", " ")+". "+step.Text, ". ")
+	r.addEntry(step.SentAt, formatAuthor(fold.FormatName(step.Callsign, step.Handheld), step.Operator), subject, text)
+}
+
+func (r *shiftReport) addTasks(ctx context.Context) error {
+	tasks, sectors, err := r.log.ListWork(ctx)
+	open := reportTable{Title: "Tasks", Headings: []string{"Assignee", "Task", "State", "Since", "Instruction"}}
+	histories := map[string][]string{}
+	for _, task := range tasks {
+		assignee := formatAssignee(task.Assignee, task.AssigneeAddress)
+		histories[task.IncidentID] = append(histories[task.IncidentID], assignee+": "+formatTaskState(task))
+		if task.IsOpen() {
+			open.Rows = append(open.Rows, []string{assignee, task.Title, formatTaskState(task), r.formatTime(task.Steps[len(task.Steps)-1].SentAt), task.Text})
+		}
+		for index := 0; task.Marker != nil && index < len(task.Steps); index++ { // addIncident has the others
+			r.addStep(task.Title, assignee, task.Steps[index])
+		}
+	}
+	table := reportTable{Title: "Sectors", Headings: []string{"Sector", "Area", "Searched by scans", "Tasks", "Position"}}
+	for _, record := range sectors {
+		area, searched := "unknown", "unknown"
+		if share := r.log.MeasureSector(record); share.AreaM2 > 0 {
+			area = fmt.Sprintf("%.1f ha", share.AreaM2/1e4)
+			searched = fmt.Sprintf("%.0f%%, and %.0f%% seen well", math.Floor(100*share.SearchedM2/share.AreaM2), math.Floor(100*(share.SearchedM2-share.WeakM2)/share.AreaM2))
+		}
+		table.Rows = append(table.Rows, []string{record.Name, area, searched, cmp.Or(strings.Join(histories[record.ID], "\n"), "never assigned"), formatReportPosition(record.Position, "")})
+	}
+	for _, rows := range [][][]string{open.Rows, table.Rows} {
+		slices.SortStableFunc(rows, func(a, b []string) int { return cmp.Or(len(a[0])-len(b[0]), cmp.Compare(a[0], b[0])) })
+	}
+	r.Tables = append(r.Tables, open, table)
+	return err
+}
+
+// addIncident adds the history of record, and returns its row.
+func (r *shiftReport) addIncident(record *fold.Incident) []string {
+	subject, sender := record.PrependTitle(record.Text), fold.FormatName(record.Callsign, record.Handheld)
+	if record.IsMarker() {
+		subject = strings.TrimSpace(record.Name + "\n" + record.Text)
+		sender = formatAuthor(sender, record.Marker.Operator)
+	}
+	r.addEntry(record.SentAt, sender, subject, "reported")
+	if !record.EndedAt.IsZero() {
+		r.addEntry(record.EndedAt, "", subject, record.State)
+	}
+	for _, action := range record.Actions {
+		assignee := formatAssignee(action.Assignee, action.AssigneeAddress)
+		parts := slices.DeleteFunc([]string{string(action.Status), strings.ReplaceAll(string(action.Verdict), "_", " "), assignee, action.Text}, func(part string) bool { return part == "" })
+		r.addEntry(action.SentAt, formatAuthor(action.Callsign, action.Operator), subject, strings.Join(parts, " · "))
+		for _, step := range r.log.ListTaskSteps(action.MessageID) {
+			r.addStep(subject, assignee, step)
+		}
+	}
+	status := string(record.Status)
+	if record.IsMarker() {
+		status = ""
+	}
+	position := formatReportPosition(record.Position, record.PositionSource)
+	if record.SenderPosition != nil {
+		position += "\nsender now at " + formatReportPosition(record.SenderPosition, "")
+	}
+	return []string{subject, position, status, formatAssignee(record.Assignee, record.AssigneeAddress), r.formatTime(record.SentAt)}
+}
+
+// addIncidents leaves out the findings that nobody has confirmed, assigned or found likely, of which a survey has thousands.
+func (r *shiftReport) addIncidents(ctx context.Context) error {
+	for _, section := range []struct {
+		title   string
+		queries []incident.Query
+	}{
+		{"Open maydays and urgent messages", []incident.Query{{Kind: fold.KindMayday}, {Kind: fold.KindMessage}}},
+		{"Open findings that are confirmed, assigned or likely", []incident.Query{{Kind: fold.KindSurvivor, MinProbability: fold.AlarmProbability, Order: incident.OrderProbability}}},
+		{"Hazards and markers", []incident.Query{{Kind: fold.KindMarker}}},
+	} {
+		table := reportTable{Title: section.title, Headings: []string{"Subject", "Position", "Status", "Assignee", "Reported"}}
+		for _, query := range section.queries {
+			err := r.log.VisitIncidents(ctx, query, func(records []*fold.Incident) error {
+				for _, record := range records {
+					if row := r.addIncident(record); record.IsOpen() {
+						table.Rows = append(table.Rows, row)
+					}
+				}
+				return nil
+			})
+			if err != nil {
+				return err
+			}
+		}
+		r.Tables = append(r.Tables, table)
+	}
+	return nil
+}
+
+// newShiftReport reads the parameters hours and utc_offset_minutes.
+func (c *Console) newShiftReport(request *http.Request) (*shiftReport, error) {
+	values := request.URL.Query()
+	hours, hoursErr := strconv.ParseUint(cmp.Or(values.Get("hours"), strconv.Itoa(defaultShiftHours)), 10, 16)
+	offset, offsetErr := strconv.ParseInt(cmp.Or(values.Get("utc_offset_minutes"), "0"), 10, 11)
+	if err := cmp.Or(hoursErr, offsetErr); err != nil {
+		return nil, fmt.Errorf("%w: hours and utc_offset_minutes must be integers: %w", errBadRequest, err)
+	}
+	now := time.Now().In(time.FixedZone("", int(offset)*60))
+	report := &shiftReport{log: c.config.Incidents, location: now.Location(), start: now.Add(-time.Duration(hours) * time.Hour)}
+	report.Title = fmt.Sprintf("Shift report of %s, %s", c.config.Handheld.GetContact().Callsign, now.Format(reportTimeLayout+" UTC-07:00"))
+	return report, nil
+}
+
+func (c *Console) serveReport(writer http.ResponseWriter, request *http.Request) error {
+	report, err := c.newShiftReport(request)
+	if err != nil {
+		return err
+	}
+	overview, err := report.log.GetOverview(request.Context())
+	if err = cmp.Or(err, report.addTasks(request.Context()), report.addIncidents(request.Context())); err != nil {
+		return err
+	}
+	ground := report.log.DrawCoverage(incident.Bounds{Right: 1, Top: 1}, 1)
+	report.Summary = append([]string{
+		"This is what has reached this command post. Each time is by its author's clock. Searched ground can still hide a person.",
+		fmt.Sprintf("Open findings: %d. Without a verdict: %d. The console's CSV export has those that this report leaves out.", overview.OpenSurvivorCount, overview.UnreviewedCount),
+		fmt.Sprintf("Searched by scans: %.1f ha, of which %.1f ha were seen poorly. Gaps: %.1f ha.", ground.SearchedM2/1e4, ground.WeakM2/1e4, ground.GapM2/1e4),
+	}, report.log.GetProgress().Faults...)
+	history := reportTable{Title: "Log since " + report.formatTime(report.start), Headings: []string{"Time", "By", "Subject", "Event"}}
+	slices.SortStableFunc(report.entries, func(a, b reportEntry) int { return a.at.Compare(b.at) })
+	for _, entry := range report.entries {
+		history.Rows = append(history.Rows, []string{report.formatTime(entry.at), entry.author, entry.subject, entry.text})
+	}
+	report.Tables = append(report.Tables, history)
+	var page bytes.Buffer
+	if err = reportTemplate.Execute(&page, report); err == nil {
+		writer.Header().Set("Content-Disposition", `attachment; filename="shift-report.html"`)
+		httpserver.WriteBody(writer, http.StatusOK, "text/html; charset=utf-8", page.Bytes())
+	}
+	return err
+}
