@@ -36,6 +36,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [A second network against false alarms](verifier.md)
 - [Training both networks together](joint-training.md)
 - [A wider verifier and harder crops](wider-verifier.md)
+- [A teacher for the detector](detector-on-a-gpu.md)
 - [Whole files, and rainbow palettes](image-formats.md)
 - [Telling thermal images from photos](modality.md)
 - [Uploading rows instead of files](row-stream.md)

@@ -17,7 +17,6 @@ from layers import MAX_ACTIVATION
 from overlays import render_overlay
 from sampling import blur_images, create_grid, draw_boolean, draw_log_uniform, draw_uniform
 
-OCCLUDED_FRACTION = 0.25  # of the crops
 MAX_OCCLUDED_COUNT = 12  # people per crop
 REVISITED_FRACTION = 0.25  # of the crops, which return to an earlier false alarm
 MIN_ALARM_WEIGHT = 1e-9
@@ -84,7 +83,7 @@ class BatchSampler:
     def draw_batch(self) -> tuple[Tensor, Tensor]:
         """Returns crops (crop, 1, side, side) of integers up to MAX_ACTIVATION, and their unclipped boxes."""
         crops, boxes, is_inside = self.draw_crops()
-        occluded = torch.randperm(self.batch_size)[: math.ceil(OCCLUDED_FRACTION * self.batch_size)]
+        occluded = torch.randperm(self.batch_size)[: math.ceil(self.batch_size / 6)]
         boxes = select_visible_boxes(boxes, self.side, self.side // 3)
         crops[occluded], boxes[occluded, :MAX_OCCLUDED_COUNT] = occlude_people(crops[occluded], boxes[occluded, :MAX_OCCLUDED_COUNT], self.grid)
         all_boxes = [boxes]
