@@ -72,6 +72,9 @@ func (m Mayday) GetFullText() string {
 // CoTTypeCasevac is the Marker.CoTType of a request to evacuate casualties.
 const CoTTypeCasevac = "b-r-f-h-c"
 
+// HazardUIDPrefix begins the UID of a Marker that is a hazard. Each of its edits should go to all hands.
+const HazardUIDPrefix = "hazard-"
+
 // MaxOutlineCorners is the limit of an Outline.
 const MaxOutlineCorners = 500
 

@@ -138,9 +138,13 @@ test("tells another team's rescuer where a casualty is, that it has moved, and w
 
   await assignSelected(post, "h14", "Assign h14");
   await expectText(getTaskCard(rescuer, "MED.1"), "Not yet accepted");
+  await rescuer.route("**/tasks", (route) => route.fulfill({ json: { tasks: [] } })); // as after a move to another team
+  await rescuer.reload();
+  await expectText(getBanner(rescuer, "The handheld no longer lists this task"), "MED.1");
+  await rescuer.unroute("**/tasks");
   await sendCasualty({ deleted: true });
   await expectText(getBanner(rescuer, "Stop: its marker is deleted"), "MED.1");
-  await expectNoText(rescuer, "Your task:");
+  for (const text of ["Your task:", "no longer lists"]) await expectNoText(rescuer, text);
 });
 
 test("an assignee answers a mayday, learns of a failed tap, and the shift report has it all", async () => {

@@ -164,7 +164,7 @@ func (s *session) getDestinations(ctx context.Context, received *event) (address
 }
 
 // relayMarker sends a marker or its deletion to its destinations, or else to the team and the command post.
-// A command post without a team sends it to all hands.
+// A command post without a team sends it to all hands, and so does anybody who edits a hazard.
 func (s *session) relayMarker(ctx context.Context, received *event) (err error) {
 	details := received.Detail
 	marker := client.Marker{UID: details.Link.value.UID, Deleted: true, CoTType: details.Link.value.Type}
@@ -201,7 +201,7 @@ func (s *session) relayMarker(ctx context.Context, received *event) (err error) 
 	}
 	roster, self := s.handheld.GetRoster(), s.handheld.GetContact().ID
 	request := message.Request{Recipients: roster.GetAudience(self)}
-	if contact := roster.GetContact(self); contact.IsCommandPost && contact.Team == "" {
+	if contact := roster.GetContact(self); contact.IsCommandPost && contact.Team == "" || strings.HasPrefix(marker.UID, client.HazardUIDPrefix) {
 		request = message.Request{Content: message.Content{Channel: message.AllHands}, IncludesSender: true}
 	}
 	if addresses := s.getDestinations(ctx, received); len(addresses) > 0 {

@@ -4,6 +4,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/testbed/live/inprocess"
 )
 
 func TestRectangleBecomesAClosedPolygonAndOtherDrawingsAreRefused(t *testing.T) {
@@ -22,4 +25,12 @@ func TestRectangleBecomesAClosedPolygonAndOtherDrawingsAreRefused(t *testing.T) 
 		first.sendEvent(refused[0], refused[1], refused[2])
 		require.Contains(t, first.expectEvent(typeChat).Detail.Remarks.value.Text, refused[3])
 	}
+}
+
+func TestEditOfAHazardReachesAllHands(t *testing.T) {
+	swarm, first, _ := startPair(t)
+	first.sendEvent(client.HazardUIDPrefix+"1", typeSpotMarker, "")
+	page, err := swarm.Connect(inprocess.CommandPost).ReadInbox(t.Context(), client.InboxQuery{Wait: inprocess.Timeout})
+	require.NoError(t, err)
+	require.Equal(t, client.AddressAllHands, page.Deliveries[0].Channel)
 }

@@ -14,7 +14,7 @@ import { selectReports } from "./reports.js";
 import { memoize, onChange, state } from "./state.js";
 import { loadValue, saveValue } from "./storage.js";
 import { isTaskDone, isTaskOpen } from "./task-state.js";
-import { listMarkerTasks } from "./tasks.js";
+import { dismissVanishedTask, listMarkerTasks, listVanishedTasks } from "./tasks.js";
 
 /** @typedef {import("./alarm.js").Alarm & {style?: string, isMinor?: boolean, open?: () => void, dismiss?: () => void, coveredIDs?: string[]}} Notice */
 
@@ -137,7 +137,9 @@ function listTaskNotices() {
   const ended = tasks.filter((task) => !isTaskOpen(task)).map((task) => ({
     id: `${task.released ? `task ${task.id}` : getID(task)} end`, title: `Stop: ${task.released ? "no longer assigned to you" : "its marker is deleted"}`, text: task.title, style: "warning",
   })).filter(isUnseen);
-  return [mergeBurst(ended, (count) => ({ title: `Stop: ${count} tasks have ended`, text: ended.map(({ text }) => text).join(", ") })), open];
+  const vanished = listVanishedTasks().map(([id, text]) => (
+    { id: `task ${id} vanished`, title: "The handheld no longer lists this task. Ask the command post", text, style: "warning", dismiss: () => dismissVanishedTask(id) }));
+  return [vanished, mergeBurst(ended, (count) => ({ title: `Stop: ${count} tasks have ended`, text: ended.map(({ text }) => text).join(", ") })), open];
 }
 
 /** Returns the notices of each kind. */

@@ -6,6 +6,7 @@ import { createIncidentPoller } from "./incidents.js";
 import { getDirection } from "./location.js";
 import { createLocation } from "./people.js";
 import { scheduleRender, state } from "./state.js";
+import { loadValue, saveValue } from "./storage.js";
 import { createAnswerButtons, createTaskHistory, describeTask, isTaskDone, isTaskOpen } from "./task-state.js";
 import { createLabel, createMapButton } from "./widgets.js";
 
@@ -13,10 +14,31 @@ const ANSWER_TIMEOUT_MS = 15_000;
 
 /** @type {Task[]} newest first */
 let tasks = [];
+let hasLoaded = false;
+
+/** @returns {Record<string, string>} the title of each task that this browser has shown, and has not seen end, by its ID */
+const loadShownTitles = () => loadValue("shown-tasks", {});
+
+/** @param {Task[]} loaded */
+function setTasks(loaded) {
+  [tasks, hasLoaded] = [loaded, true];
+  const titles = { ...loadShownTitles() };
+  for (const task of listMarkerTasks()) {
+    if (isTaskOpen(task) && !isTaskDone(task)) titles[task.id] = task.title;
+    else delete titles[task.id];
+  }
+  if (JSON.stringify(titles) !== JSON.stringify(loadShownTitles())) saveValue("shown-tasks", titles);
+}
+
+/** Returns the ID and title of each task that has left the list without an end, as after a move to another team or a lost disk. */
+export const listVanishedTasks = () => (hasLoaded ? Object.entries(loadShownTitles()).filter(([id]) => !tasks.some((task) => task.id === id)) : []);
+
+/** @param {string} id */
+export const dismissVanishedTask = (id) => saveValue("shown-tasks", Object.fromEntries(Object.entries(loadShownTitles()).filter(([other]) => other !== id)));
 
 // A receipt changes no incident, so the time is part of the version while an answer waits for one.
 export const taskPoller = createIncidentPoller(
-  () => `${state.basePath}/tasks${tasks.some((task) => task.answer_pending) ? `#${Date.now()}` : ""}`, (page) => void (tasks = page.tasks));
+  () => `${state.basePath}/tasks${tasks.some((task) => task.answer_pending) ? `#${Date.now()}` : ""}`, (page) => setTasks(page.tasks));
 
 /** Returns the tasks of markers and sectors. Other assignments have their incident's card. */
 export const listMarkerTasks = () => tasks.flatMap((task) => (task.marker ? [{ ...task, marker: task.marker }] : []));
