@@ -19,8 +19,14 @@ const blockedTimeout = 30 * time.Second
 //
 // A drone that has the receipt of an early entry omits it as a predecessor, so the one in the envelope counts too.
 func (r *receiver) isEarly(current *arrival) bool {
-	return r.inbox.early.Has(current.predecessor) || r.inbox.early.Has(current.sealedPredecessor) ||
-		current.blockedTime >= blockedTimeout && !r.inbox.hasPassed(current.predecessor)
+	followsEarly := r.inbox.early.Has(current.predecessor) || r.inbox.early.Has(current.sealedPredecessor)
+	return followsEarly && !r.isGapClosing(current.id.Sender.ID) || current.blockedTime >= blockedTimeout && !r.inbox.hasPassed(current.predecessor)
+}
+
+// isGapClosing reports whether the first early entry from handheld only waits for its sync to join the list. Nothing is then missing.
+func (r *receiver) isGapClosing(handheld mesh.NodeID) bool {
+	entries := r.inbox.earlyByHandheld.Get(handheld)
+	return len(entries) > 0 && entries[0].cursor > r.inbox.lastCursor && entries[0].predecessor != ID{} && r.inbox.hasPassed(entries[0].predecessor)
 }
 
 // selectAwaited returns the message after which the early one current joins the list. That is none if a lost disk has probably had it.

@@ -231,3 +231,43 @@ func TestMessageIsLateIfALostDiskHadItsSuccessor(t *testing.T) {
 	require.Len(t, s.readBodies(1), 1)
 	require.Contains(t, []string{"first (late)", "first (maybe_repeat)"}, s.readBodies(1)[0])
 }
+
+// slowStore leaves it to the test to report the end of each write.
+type slowStore struct {
+	store.Store
+	unfinished []func()
+}
+
+func (s *slowStore) Write(done func(error), operations ...store.Operation) {
+	s.Store.Write(func(err error) {
+		if done != nil {
+			s.unfinished = append(s.unfinished, func() { done(err) })
+		}
+	}, operations...)
+}
+
+// An early entry joins the list only once it is synced. A message that arrives meanwhile has no missing predecessor.
+func TestMessageIsNotEarlyWhileItsPredecessorsOnlyWaitForTheDisk(t *testing.T) {
+	s, sender, recipient := newSwarm(t, 1, 4, 2), mesh.HandheldID(0), mesh.HandheldID(1)
+	s.storeOutOfReach(1)
+	s.Connect(mesh.DroneID(2), mesh.DroneID(3))
+	s.Connect(mesh.DroneID(2), sender)
+	s.Filter = func(d harness.Datagram) bool { return d.Origin.ID != sender || d.Destination != recipient }
+	s.Connect(mesh.DroneID(2), recipient)
+	s.waitForState(s.sendText(0, "second", 1), Delivered)
+	slow := &slowStore{Store: s.handhelds[1].Store}
+	s.handhelds[1].inbox.store = slow
+	s.sendText(0, "third", 1)
+	s.waitUntil("the third message waits for its sync", func() bool { return len(slow.unfinished) > 0 })
+	s.Filter = nil
+	s.ConnectAll()
+	s.Run(8 * time.Second)
+	s.sendText(0, "fourth", 1)
+	s.Run(time.Second)
+	s.handhelds[1].inbox.store = slow.Store
+	for _, finishWrite := range slow.unfinished {
+		finishWrite()
+	}
+	s.waitUntilIdle()
+	require.Equal(t, []string{"second (early)", "third (early)", "0", "second", "third", "fourth"}, s.readBodies(1))
+}
