@@ -78,6 +78,8 @@ type MeshSurroundings struct {
 	MaxRangeMetres, MinSignalDBm float64
 	// MaxSignalDBm is the signal of the nearest drone, which gets most second copies.
 	MaxSignalDBm float64
+	// CellWeight is mesh.Environment.GetCellWeight, or 0 before the first beacon.
+	CellWeight float64
 }
 
 // heardDrone is what the mesh beacons of one drone show.
@@ -278,7 +280,7 @@ func (t *topology) reviewLinks(now time.Duration, hasAllRoutes bool) {
 }
 
 func (t *topology) adaptRadio(now time.Duration) {
-	surroundings := MeshSurroundings{MaxSignalDBm: t.ranking[0].signalDBm, BusyShare: t.neighbors.layer.GetMeshBusyShare()}
+	surroundings := MeshSurroundings{MaxSignalDBm: t.ranking[0].signalDBm, BusyShare: t.neighbors.layer.GetMeshBusyShare(), CellWeight: t.neighbors.environment.GetCellWeight()}
 	for _, h := range t.ranking {
 		if now-h.heardTime < rangeLifetime {
 			surroundings.HeardCount++
