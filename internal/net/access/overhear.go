@@ -20,6 +20,8 @@ const (
 	maxShadowingDB = 3.0
 	// Below minLimitedMCS a packet lasts so long that the short frames of other nodes hit most of them.
 	minLimitedMCS = 1
+	// maxOverheardShare allows for the frames of hidden senders, and for the listener's own. No margin protects against those.
+	maxOverheardShare = 0.8
 	// minOverheardShare is worth the report of the missing chunks.
 	minOverheardShare = 0.15
 )
@@ -29,7 +31,7 @@ var ratesMbit = [len(requiredSINRsDB)]float64{6.5, 13, 19.5, 26, 39, 52, 58.5, 6
 
 // predictShare returns the part of an upload at mcs that a drone with the predicted snrDB decodes.
 func predictShare(mcs int, snrDB float64) float64 {
-	return math.Erfc((requiredSINRsDB[mcs]+interferenceDB-snrDB)/sinrSigmaDB/math.Sqrt2) / 2
+	return maxOverheardShare * math.Erfc((requiredSINRsDB[mcs]+interferenceDB-snrDB)/sinrSigmaDB/math.Sqrt2) / 2
 }
 
 // selectOverhearing returns the cheapest rate limit for an upload with snrDB at its drone and listenerSNRDB at another.

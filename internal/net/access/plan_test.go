@@ -140,7 +140,7 @@ func TestDroneVisitsANearHostAndReturns(t *testing.T) {
 func TestRateIsLimitedOnlyWhereTheRepairsCostMore(t *testing.T) {
 	const cheap, costly = 1e-8, 2e-6 // seconds for each byte
 	equal := selectOverhearing(21, 21, costly)
-	require.Greater(t, equal.Share, 0.85)
+	require.Greater(t, equal.Share, 0.85*maxOverheardShare)
 	weaker := selectOverhearing(21, 15, costly)
 	require.Less(t, weaker.RateCount, equal.RateCount)
 	require.Greater(t, weaker.Share, 0.85)

@@ -1,6 +1,7 @@
 package job
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -14,9 +15,10 @@ import (
 const (
 	// copyAirtimeWeight turns the airtime of a second copy into the delay that it causes to the drones that sense it.
 	copyAirtimeWeight = 3
-	// A copy over one kilometer costs idleDistanceCost, plus busyDistanceCost times the busy share of its channel. That grows with the
-	// square of the distance. A weaker signal loses more frames to other senders, which the rate of an idle link does not show.
-	idleDistanceCost, busyDistanceCost = 80 * time.Millisecond, 800 * time.Millisecond
+	// A copy over one kilometer costs idleDistanceCost, plus busyDistanceCost times the busy share of its channel. Half of that grows
+	// with the square of the distance, and half with its fourth power. A weaker signal loses more frames to other senders, and its
+	// rate control then falls to narrower and louder frames. The rate of an idle link shows neither. See journal/long-copies.md.
+	idleDistanceCost, busyDistanceCost = 160 * time.Millisecond, 3400 * time.Millisecond
 	// uploadAirtimeWeight does the same for the airtime that an upload loses by a rate that the partner can overhear.
 	uploadAirtimeWeight = 6
 	// minPartnerSilence is the least silence after which a suspect partner is replaced.
@@ -33,9 +35,9 @@ func (d *taskTable) getCopyCost(link *mesh.Link, sizeBytes int) time.Duration {
 	cost := copyAirtimeWeight * link.GetAirtime(sizeBytes)
 	if d.config.Navigator != nil && link.HasPosition() {
 		if fix := d.config.Navigator.GetFix(); fix.Valid {
-			kilometers := fix.Position.Distance(link.Position) / 1000
+			squareKilometers := math.Pow(fix.Position.Distance(link.Position)/1000, 2)
 			busyShare := 1 - min(1, link.GrantedBytesPerSecond/max(link.BytesPerSecond, 1))
-			cost += scaleDuration(idleDistanceCost+scaleDuration(busyDistanceCost, busyShare), kilometers*kilometers)
+			cost += scaleDuration(idleDistanceCost+scaleDuration(busyDistanceCost, busyShare), squareKilometers*(1+squareKilometers)/2)
 		}
 	}
 	return cost
