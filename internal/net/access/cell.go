@@ -112,11 +112,11 @@ type Radio struct {
 	Channels []radio.ChannelInfo
 	// GetSettings returns the configuration for one of Channels.
 	GetSettings func(channel radio.ChannelInfo) radio.Settings
-	// IsMonitoring lets a drone overhear the uploads to others.
+	// IsMonitoring lets a drone overhear the uploads to others, and reach the drones on its channel over this radio.
 	IsMonitoring bool
-	// HasDronePaths lets a drone also reach other drones over this radio.
-	HasDronePaths bool
-	// HasNarrowMesh makes those paths longer, because a mesh of 20 MHz carries less than the access channels.
+	// HasThirdRadio restricts those paths to long links.
+	HasThirdRadio bool
+	// HasNarrowMesh makes them longer, because a mesh of 20 MHz carries less than the access channels.
 	HasNarrowMesh bool
 
 	rateCount uint8 // see Roamer.LimitRates

@@ -13,6 +13,9 @@ const (
 	maxPathM = 1200
 	// These apply instead beside a narrow mesh. See journal/narrow-mesh.md.
 	minNarrowPathSNRDB, maxNarrowPathM = 9, 2300
+	// Beside a third radio, only the copies between these distances take the path. Shorter ones cost that radio little airtime.
+	// See journal/long-copies.md.
+	minLongPathM, maxLongPathM = 750, 1300
 	// droneGainDB is by how much a drone's antenna exceeds a handheld's.
 	droneGainDB = 3
 )
@@ -24,12 +27,15 @@ func (s *Server) predictPathSNR(distanceM float64) float64 {
 
 // HasPathTo reports whether the drone of cell is on this drone's channel, and near enough for a fast link there.
 func (s *Server) HasPathTo(cell *Cell) bool {
-	if !s.radio.HasDronePaths || int(cell.Channel) != s.channel.Number || !cell.Motion.Valid || !s.neighborhood.GetMotion().Valid {
+	if !s.radio.IsMonitoring || int(cell.Channel) != s.channel.Number || !cell.Motion.Valid || !s.neighborhood.GetMotion().Valid {
 		return false
 	}
 	distanceM := s.getDistance(cell, s.environment.Clock.Now())
 	if s.radio.HasNarrowMesh {
 		return distanceM < maxNarrowPathM && s.predictPathSNR(distanceM) >= minNarrowPathSNRDB
+	}
+	if s.radio.HasThirdRadio {
+		return distanceM >= minLongPathM && distanceM < maxLongPathM && s.predictPathSNR(distanceM) >= minPathSNRDB
 	}
 	return distanceM < maxPathM && s.predictPathSNR(distanceM) >= minPathSNRDB
 }

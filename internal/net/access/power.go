@@ -123,7 +123,7 @@ func (s *Server) updateReach(now time.Duration) {
 		snrDB, distanceM = min(snrDB, s.callerSNRDB), max(distanceM, getMaxDistance(s.channel, s.callerSNRDB))
 	}
 	selected := reach{backoffDB: getBackoffDB(snrDB, s.transmitFraction), coverageClass: getCoverageClass(distanceM)}
-	if !s.radio.HasDronePaths {
+	if !s.radio.IsMonitoring || s.radio.HasThirdRadio { // otherwise the paths to other drones need the fast rates
 		selected.rateMask = getDroneRateMask(s.meanClientSNRDB)
 	}
 	if s.boostEndTime != mesh.Never {

@@ -4,56 +4,70 @@ import (
 	"github.com/vuhara/swarmnet/internal/net/radio"
 )
 
-// Near drones that share an access channel can reach each other on it. A drone without a third radio therefore uses its
-// access radio in that role, toward those neighbors. See journal/overhearing.md.
+// Drones that share an access channel can reach each other on it. A link with such a path uses the access radio in the role of
+// the third. Beside a real third radio, the path carries only bulk. See journal/overhearing.md and journal/long-copies.md.
 
-// assignThirdRole selects the radio that acts as the third, once widthsMHz is known.
-func (l *localNode) assignThirdRole() {
-	l.thirdBroadcast = radio.BroadcastThird
-	if l.self.IsDrone() && l.widthsMHz[radio.RoleThird] == 0 && l.widthsMHz[radio.RoleAccess] != 0 {
-		l.thirdBroadcast, l.widthsMHz[radio.RoleThird] = radio.BroadcastAccess, baseWidthMHz
+// getRole returns the role of the radio that acts as the link's third.
+func (t *thirdPath) getRole() radio.Role {
+	if t.hasAccessPath {
+		return radio.RoleAccess
 	}
+	return radio.RoleThird
 }
 
-func (l *localNode) isThirdOnAccess() bool { return l.thirdBroadcast == radio.BroadcastAccess }
+func (t *thirdPath) getBroadcastAddress() radio.Address {
+	if t.hasAccessPath {
+		return radio.BroadcastAccess
+	}
+	return radio.BroadcastThird
+}
 
-// getAccessPathBonusDB returns by how much a link may be weaker on the access radio than on a third radio.
-func (l *localNode) getAccessPathBonusDB(busyExcess float64) float64 {
+func (b *burstTransport) isThirdBulkOnly() bool {
+	return b.third.hasAccessPath && b.local.widthsMHz[radio.RoleThird] != 0
+}
+
+// getAccessPathBonusDB returns by how much the link may be weaker on the access radio than on a third radio.
+func (b *burstTransport) getAccessPathBonusDB(busyExcess float64) float64 {
 	// A mesh of 20 MHz has 10 dB less power, and collapses sooner than an access channel.
 	const narrowMeshBonusDB = 26
 	// An access channel that is busier than the mesh is the limit of its uploads, so even the strongest links leave it.
 	const decibelsPerBusyExcess = 60
-	if !l.isThirdOnAccess() {
+	if !b.third.hasAccessPath {
 		return 0
 	}
 	bonusDB := -decibelsPerBusyExcess * max(busyExcess, 0)
-	if l.widthsMHz[radio.RoleMesh] == baseWidthMHz {
+	if b.radio.isNarrowMesh() {
 		bonusDB += narrowMeshBonusDB
 	}
 	return bonusDB
 }
 
-// isFromDroneOnAccess reports whether packet has arrived on an access radio that acts as the third, from a neighbor on the interface kind.
-func (l *localNode) isFromDroneOnAccess(packet *radio.Packet, kind Interface) bool {
-	return l.isThirdOnAccess() && packet.Role == radio.RoleAccess && kind == InterfaceMesh
+// isDroneAccessPacket reports whether packet has arrived on a drone's access radio. A radio without a Device reports the same role.
+func (l *localNode) isDroneAccessPacket(packet *radio.Packet) bool {
+	return packet.Role == radio.RoleAccess && l.self.IsDrone() && l.widthsMHz[radio.RoleAccess] != 0
+}
+
+// isThirdPacket reports whether packet has arrived from n on a radio that can act as the link's third.
+func (n *Neighbor) isThirdPacket(packet *radio.Packet) bool {
+	return packet.Role == radio.RoleThird || n.radio.kind == InterfaceMesh && n.local.isDroneAccessPacket(packet)
 }
 
 // GetMeshBusyShare returns the busy share of a drone's mesh channel, or of its third radio's if that is higher.
 func (l *Layer) GetMeshBusyShare() float64 {
-	share := l.interfaces[InterfaceMesh].contention.busyShare
-	if l.isThirdOnAccess() {
-		return share
-	}
-	return max(share, l.thirdContention.busyShare)
+	return max(l.interfaces[InterfaceMesh].contention.busyShare, l.thirdContentions[radio.RoleThird].busyShare)
 }
 
-// SetAccessPath says whether the neighboring drone n is in reach on this drone's access channel.
-func (n *Neighbor) SetAccessPath(isAvailable bool) {
+// SetAccessPath says whether the link to the drone n uses this drone's access channel. A change moves the segments that are in
+// flight on the previous radio to the mesh radio.
+func (n *Neighbor) SetAccessPath(hasPath bool) {
 	b, isBurst := n.transport.(*burstTransport)
-	if !isBurst || !n.local.isThirdOnAccess() || !n.isUp {
+	if !isBurst || !n.isUp || !hasPath && !b.third.hasAccessPath {
 		return
 	}
-	b.third.hasAccessPath = isAvailable
+	if hasPath != b.third.hasAccessPath {
+		b.markThirdSegmentsLost()
+		b.third = thirdPath{hasAccessPath: hasPath, callTime: n.local.now}
+	}
 	b.readSurveys()
 	b.discoverThird()
 	n.serveBy(n.local.now)

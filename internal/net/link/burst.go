@@ -264,7 +264,7 @@ func (b *burstTransport) sendBatch() time.Duration {
 		return dueTime
 	}
 	b.radio.advanceUnicastBeacon()
-	if b.third.marginDB > 0 {
+	if b.third.marginDB > 0 && !b.isThirdBulkOnly() {
 		b.discoverThird()
 	}
 	first, r := b.selectRadio(), &b.session.receiver

@@ -58,7 +58,7 @@ func checkSharedLinkHistory(t *testing.T, seed uint64) {
 	lengths := []int{4, 40, 700, PacketDatagramBytes, PacketDatagramBytes + 1, 9000, MaxDatagramBytes}
 	var sent [][]byte
 	for range 300 {
-		switch f.random.IntN(24) {
+		switch f.random.IntN(26) {
 		case 0:
 			loss = []float64{0.05, 0.5, 1}[f.random.IntN(3)]
 		case 1:
@@ -73,6 +73,11 @@ func checkSharedLinkHistory(t *testing.T, seed uint64) {
 			resetFaults()
 		case 8:
 			run(time.Duration(f.random.IntN(1500)) * millisecond)
+		case 9, 10:
+			index := f.random.IntN(2)
+			if neighbor := f.nodes[index].GetNeighbor(d(1 - index)); neighbor != nil {
+				neighbor.SetAccessPath(f.random.IntN(3) > 0)
+			}
 		default:
 			source, class := f.random.IntN(2), mesh.Class(f.random.IntN(int(mesh.ClassCount)))
 			for range 1 + f.random.IntN(2)*f.random.IntN(20) {

@@ -98,9 +98,10 @@ func (b *burstTransport) getBulkWindowBytes(bulk lane) int {
 }
 
 func (b *burstTransport) recordArrival(packet *radio.Packet, _ uint16) {
-	b.third.recordArrival(packet)
+	isThirdPacket := b.isThirdPacket(packet)
+	b.third.recordArrival(packet, isThirdPacket)
 	b.readSurveys()
-	if widthMHz := b.local.widthsMHz[packet.Role]; packet.HasSignal && widthMHz >= baseWidthMHz {
+	if widthMHz := b.local.widthsMHz[packet.Role]; packet.HasSignal && widthMHz >= baseWidthMHz && b.third.isAnswerDue == isThirdPacket {
 		b.getMeter(b.third.getAnswerLane()).recordSignal(packet.SignalDBm, widthMHz)
 	}
 	if b.silentProbeCount > 0 { // the datagrams that awaited an answer may leave

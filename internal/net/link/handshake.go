@@ -100,7 +100,7 @@ func (h *handshaker) receivePacket(packet *radio.Packet) bool {
 	case packetResponse:
 		return h.receiveResponse(packet)
 	case packetSolicitation:
-		if readSender(packet.Data).IsDrone() && h.isFromDroneOnAccess(packet, InterfaceMesh) {
+		if readSender(packet.Data).IsDrone() && h.isDroneAccessPacket(packet) {
 			return true // it answers a packet of a lost session, and the new one must begin on the mesh radio
 		}
 		return h.receiveSolicitation(packet)

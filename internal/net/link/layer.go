@@ -85,9 +85,8 @@ type localNode struct {
 	// mayHaveWrappedDelays is set in a tick whose packets may have waited for longer than their timestamps can show.
 	mayHaveWrappedDelays bool
 
-	widthsMHz       [radio.RoleCount]int // of the Devices; 0 for a role without one
-	thirdContention contentionMeter
-	thirdBroadcast  radio.Address // see assignThirdRole
+	widthsMHz        [radio.RoleCount]int             // of the Devices; 0 for a role without one
+	thirdContentions [radio.RoleCount]contentionMeter // by thirdPath.getRole
 
 	interfaces [interfaceCount]*radioInterface // a handheld's InterfaceMesh entry is nil
 	table      neighborTable
@@ -151,7 +150,6 @@ func New(config Config) (*Layer, error) {
 	for _, device := range config.Devices {
 		l.widthsMHz[device.GetRole()] = device.ListChannels()[0].MaxWidthMHz
 	}
-	l.assignThirdRole()
 	l.interfaces = newInterfaces(&l.localNode, config.Limits)
 	if err := l.rotateBeaconKeys(); err != nil {
 		return nil, fmt.Errorf("link: generate beacon keys: %w", err)

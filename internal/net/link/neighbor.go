@@ -76,7 +76,7 @@ func (n *Neighbor) recordPacket(packet *radio.Packet, timestamp uint16) {
 	n.transport.recordArrival(packet, timestamp)
 	n.recordSignal(packet.SignalDBm)
 	n.heardTime, n.heardRunningTime, n.silentProbeCount = n.local.now, n.local.getRunningTime(), 0
-	if packet.HasSignal && packet.Role != radio.RoleThird {
+	if packet.HasSignal && !n.isThirdPacket(packet) {
 		n.signalSum += packet.SignalDBm
 		n.signalCount++
 	}

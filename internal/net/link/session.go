@@ -83,7 +83,7 @@ func (n *Neighbor) beginPacket(flags byte, content *segment, mayAcknowledge bool
 // sealAndSend completes the result of beginPacket with content, which may be nil, and transmits it. It returns the
 // packet's length, to which it also limits marking.ControlBytes.
 func (n *Neighbor) sealAndSend(packet []byte, flags byte, content *segment, address radio.Address, marking radio.Marking) int {
-	l, s := n.local, n.session
+	s := n.session
 	if s.packetNumber == math.MaxUint32 {
 		return 0
 	}
@@ -99,7 +99,7 @@ func (n *Neighbor) sealAndSend(packet []byte, flags byte, content *segment, addr
 	packet[dataHeaderBytes] = flags
 	packet = s.sealPacket(packet, framesOffset, content.isOverhearable())
 	marking.ControlBytes = min(marking.ControlBytes, len(packet))
-	if address == radio.BroadcastMesh || address == l.thirdBroadcast {
+	if address == radio.BroadcastMesh || address == radio.BroadcastThird || address == radio.BroadcastAccess {
 		packet = append(appendSenderHeader(nil, packetCall, n.Peer.ID), packet...)
 	}
 	return n.transmitPacket(packet, content, address, marking)
@@ -119,11 +119,8 @@ func (l *localNode) receiveCall(packet *radio.Packet) bool {
 func (s *session) receivePacket(packet *radio.Packet) bool {
 	n, data := s.neighbor, packet.Data
 	number := binary.LittleEndian.Uint32(data[4:])
-	if n.local.isFromDroneOnAccess(packet, n.radio.kind) {
-		packet.Role = radio.RoleThird
-	}
 	// The third radio carries only the traffic of a link that is up.
-	if packet.Role == radio.RoleThird && (s != n.session || !n.isUp) {
+	if n.isThirdPacket(packet) && (s != n.session || !n.isUp) {
 		return true
 	}
 	if s.opener == nil || !s.replay.isFresh(number) {
@@ -141,7 +138,7 @@ func (s *session) receivePacket(packet *radio.Packet) bool {
 	n.transport.recordPacketNumber(int32(number-s.replay.highest), getAirBytes(data))
 	if number > s.replay.highest {
 		s.receiver.echo, s.receiver.echoTime = content.timestamp, n.local.now
-		if packet.Role != radio.RoleThird {
+		if !n.isThirdPacket(packet) {
 			n.address = packet.Source
 		}
 	}

@@ -37,8 +37,9 @@ type thirdPath struct {
 	hasAccessPath bool // see SetAccessPath
 }
 
-func (t *thirdPath) recordArrival(packet *radio.Packet) {
-	if t.isAnswerDue = packet.Role == radio.RoleThird; t.isAnswerDue {
+// recordArrival takes a packet of the neighbor. The two ends may briefly disagree on the role, and then answer on the mesh radio.
+func (t *thirdPath) recordArrival(packet *radio.Packet, isThirdPacket bool) {
+	if t.isAnswerDue = isThirdPacket && packet.Role == t.getRole(); t.isAnswerDue {
 		t.address, t.isUsable, t.isProbed = packet.Source, true, false
 	}
 }
@@ -52,13 +53,13 @@ func (t *thirdPath) getAnswerLane() lane {
 
 // hasThirdRadio is false after a radar has turned it off.
 func (b *burstTransport) hasThirdRadio() bool {
-	return b.radio.kind == InterfaceMesh && b.local.thirdContention.survey.ID != 0 && (b.third.hasAccessPath || !b.local.isThirdOnAccess())
+	return b.radio.kind == InterfaceMesh && b.getContention(laneThird).survey.ID != 0
 }
 
 func (b *burstTransport) readSurveys() {
 	b.radio.contention.readSurvey(b.local, b.address)
-	if b.local.widthsMHz[radio.RoleThird] != 0 {
-		b.local.thirdContention.readSurvey(b.local, b.local.thirdBroadcast)
+	if b.local.widthsMHz[b.third.getRole()] != 0 {
+		b.getContention(laneThird).readSurvey(b.local, b.third.getBroadcastAddress())
 	}
 	if b.third.isUsable && !b.hasThirdRadio() {
 		b.abandonThird()
@@ -70,19 +71,19 @@ func (b *burstTransport) readSurveys() {
 func (b *burstTransport) discoverThird() {
 	if now := b.local.now; !b.third.isUsable && b.hasThirdRadio() && now >= b.third.callTime {
 		b.third.callTime = now + thirdCallInterval
-		b.sendBarePacketTo(b.local.thirdBroadcast, flagAckNow, laneThirdVoice)
+		b.sendBarePacketTo(b.third.getBroadcastAddress(), flagAckNow, laneThirdVoice)
 	}
 }
 
 func (b *burstTransport) updateThirdMargin() {
-	busyExcess := b.local.thirdContention.busyShare - b.radio.contention.busyShare
-	marginDB := cmp.Or(b.meter.signalDBm, evenSignalDBm) - evenSignalDBm - decibelsPerBusyShare*busyExcess + b.local.getAccessPathBonusDB(busyExcess)
+	busyExcess := b.getContention(laneThird).busyShare - b.radio.contention.busyShare
+	marginDB := cmp.Or(b.meter.signalDBm, evenSignalDBm) - evenSignalDBm - decibelsPerBusyShare*busyExcess + b.getAccessPathBonusDB(busyExcess)
 	b.third.marginDB = marginDB + math.Copysign(hysteresisDB, b.third.marginDB)
 }
 
 // selectRadio returns the first lane of the radio that carries all but bulk.
 func (b *burstTransport) selectRadio() lane {
-	if b.third.isUsable && b.third.marginDB > 0 {
+	if b.third.isUsable && b.third.marginDB > 0 && !b.isThirdBulkOnly() {
 		return laneThird
 	}
 	return 0
@@ -110,6 +111,10 @@ func (b *burstTransport) checkThird() {
 func (b *burstTransport) abandonThird() {
 	b.local.countEvent("link_third_fallbacks")
 	b.third.isUsable, b.third.isProbed, b.third.callTime = false, false, b.local.now+thirdCallInterval
+	b.markThirdSegmentsLost()
+}
+
+func (b *burstTransport) markThirdSegmentsLost() {
 	if b.session != nil {
 		var arrivedNumbers [laneCount]uint32
 		for index := laneThird; index < laneCount; index++ {
@@ -136,7 +141,7 @@ func (b *burstTransport) getAddress(selected lane) radio.Address {
 
 func (b *burstTransport) getContention(selected lane) *contentionMeter {
 	if selected.isThird() {
-		return &b.local.thirdContention
+		return &b.local.thirdContentions[b.third.getRole()]
 	}
 	return &b.radio.contention
 }

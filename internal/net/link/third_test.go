@@ -2,6 +2,7 @@ package link
 
 import (
 	"bytes"
+	"cmp"
 	"testing"
 	"time"
 
@@ -11,7 +12,10 @@ import (
 	"github.com/vuhara/swarmnet/internal/net/radio"
 )
 
-// rolePort delivers at once on a drone's mesh and third radios, and counts the bulk packets of each.
+// accessPathBand marks the address of a drone's access radio. The other radios have their roles as bands.
+const accessPathBand = radio.Address(radio.RoleCount)
+
+// rolePort delivers at once on a drone's radios, and counts the bulk packets of each.
 type rolePort struct {
 	node *testNode
 	*roleAir
@@ -28,12 +32,16 @@ func (p rolePort) Send(destination radio.Address, data []byte, marking radio.Mar
 	if destination == radio.BroadcastThird || radio.Role(destination>>bandShift) == radio.RoleThird {
 		role = radio.RoleThird
 	}
+	isAccessBeacon := destination == radio.BroadcastAccess && data[0] != packetCall
+	if destination == radio.BroadcastAccess || destination>>bandShift == accessPathBand {
+		role = radio.RoleAccess
+	}
 	if marking.Kind == radio.KindBulk {
 		p.bulkCounts[role]++
 	}
 	for _, receiver := range p.node.fixture.nodes {
-		if receiver != p.node && destination != radio.BroadcastAccess && (role != radio.RoleThird || !p.isThirdSilent) {
-			source := radio.Address(role)<<bandShift | radio.Address(p.node.self)
+		if receiver != p.node && !isAccessBeacon && (role == radio.RoleMesh || !p.isThirdSilent) {
+			source := cmp.Or(radio.Address(role), accessPathBand)<<bandShift | radio.Address(p.node.self)
 			receiver.injectPackets(radio.Packet{Source: source, Role: role, HasSignal: true, SignalDBm: p.signalDBm, Data: bytes.Clone(data)})
 		}
 	}
@@ -105,6 +113,42 @@ func TestLinkSelectsItsRadioBySignalAndBusyShares(t *testing.T) {
 		f.measureDatagram(d(0), d(1), mesh.ClassMessage)
 		f.measureDatagram(d(0), d(1), mesh.ClassUrgent)
 		assert.Equal(t, []radio.Role{c.batchRole, c.batchRole, c.bulkRole}, []radio.Role{roles[radio.KindMessage], roles[radio.KindUrgent], roles[radio.KindBulk]}, "%+v", c)
+	}
+}
+
+func TestAccessPathCarriesOnlyBulkBesideAThirdRadio(t *testing.T) {
+	for _, c := range []struct {
+		thirdWidthMHz       int
+		hasPaths            [2]bool
+		bulkRole, batchRole radio.Role
+	}{
+		{80, [2]bool{true, true}, radio.RoleAccess, radio.RoleMesh},
+		{0, [2]bool{true, true}, radio.RoleAccess, radio.RoleAccess},
+		{80, [2]bool{true, false}, radio.RoleMesh, radio.RoleMesh},
+		{80, [2]bool{false, true}, radio.RoleThird, radio.RoleThird}, // it had found the third radio before
+		{80, [2]bool{false, false}, radio.RoleThird, radio.RoleThird},
+	} {
+		f, air := newThirdRadioFixture(t)
+		for index, n := range f.nodes {
+			n.widthsMHz[radio.RoleThird] = c.thirdWidthMHz
+			n.GetNeighbor(d(1 - index)).SetAccessPath(c.hasPaths[index])
+		}
+		f.run(thirdCallInterval)
+		f.measureUpload(d(0), d(1), 20_000) // it discovers the neighbor's radio
+		f.run(100 * millisecond)
+		air.bulkCounts = [radio.RoleCount]int{}
+		f.measureUpload(d(0), d(1), 20_000)
+		assert.Positive(t, air.bulkCounts[c.bulkRole], "%+v", c)
+		assert.Equal(t, air.bulkCounts[c.bulkRole], air.bulkCounts[0]+air.bulkCounts[1]+air.bulkCounts[2], "%+v", c)
+
+		batchRole := radio.RoleCount
+		f.observeSend = func(source mesh.NodeID, destination radio.Address, _ []byte, marking radio.Marking) {
+			if source == d(0) && marking.Kind == radio.KindMessage {
+				batchRole = radio.Role(destination >> bandShift % accessPathBand)
+			}
+		}
+		f.measureDatagram(d(0), d(1), mesh.ClassMessage)
+		assert.Equal(t, c.batchRole, batchRole, "%+v", c)
 	}
 }
 

@@ -24,12 +24,12 @@ func newAccessRadio(self mesh.NodeID, devices []radio.Device, tuning WiFiTuning)
 		return nil, nil
 	}
 	key, overrides := "access", tuning.Access
-	hasDronePaths := self.IsDrone() && !tuning.DisableOverhearing &&
-		!slices.ContainsFunc(devices, func(device radio.Device) bool { return device.GetRole() == radio.RoleThird })
+	hasDronePaths := self.IsDrone() && !tuning.DisableOverhearing
+	hasThirdRadio := slices.ContainsFunc(devices, func(device radio.Device) bool { return device.GetRole() == radio.RoleThird })
 	if hasDronePaths { // the other drone answers no RTS while it hears an upload that this one does not
 		overrides.RTSThresholdBytes = cmp.Or(overrides.RTSThresholdBytes, thirdRTSThresholdBytes)
 	}
-	hasNarrowMesh := hasDronePaths && slices.ContainsFunc(devices, func(device radio.Device) bool {
+	hasNarrowMesh := hasDronePaths && !hasThirdRadio && slices.ContainsFunc(devices, func(device radio.Device) bool {
 		return device.GetRole() == radio.RoleMesh && cmp.Or(tuning.Mesh.WidthMHz, device.ListChannels()[0].MaxWidthMHz) == narrowWidthMHz
 	})
 	if hasNarrowMesh { // the long paths to other drones lose half of their frames at the faster rates
@@ -43,8 +43,7 @@ func newAccessRadio(self mesh.NodeID, devices []radio.Device, tuning WiFiTuning)
 	}
 	accessRadio := &access.Radio{
 		Device: devices[index], Channels: devices[index].ListChannels(), GetSettings: overrides.getAccessSettings,
-		IsMonitoring:  self.IsDrone() && !tuning.DisableOverhearing,
-		HasDronePaths: hasDronePaths, HasNarrowMesh: hasNarrowMesh,
+		IsMonitoring: hasDronePaths, HasThirdRadio: hasThirdRadio, HasNarrowMesh: hasNarrowMesh,
 	}
 	if overrides.Channel != 0 {
 		accessRadio.Channels = slices.DeleteFunc(accessRadio.Channels, func(channel radio.ChannelInfo) bool { return channel.Number != overrides.Channel })
