@@ -20,8 +20,8 @@ const (
 	maxShadowingDB = 3.0
 	// Below minLimitedMCS a packet lasts so long that the short frames of other nodes hit most of them.
 	minLimitedMCS = 1
-	// maxOverheardShare allows for the frames of hidden senders, and for the listener's own. No margin protects against those.
-	maxOverheardShare = 0.8
+	// A listener loses hiddenLossFactor times the busy share of its channel to the frames of other nodes, whatever its signal.
+	hiddenLossFactor = 0.7
 	// minOverheardShare is worth the report of the missing chunks.
 	minOverheardShare = 0.15
 )
@@ -31,14 +31,14 @@ var ratesMbit = [len(requiredSINRsDB)]float64{6.5, 13, 19.5, 26, 39, 52, 58.5, 6
 
 // predictShare returns the part of an upload at mcs that a drone with the predicted snrDB decodes.
 func predictShare(mcs int, snrDB float64) float64 {
-	return maxOverheardShare * math.Erfc((requiredSINRsDB[mcs]+interferenceDB-snrDB)/sinrSigmaDB/math.Sqrt2) / 2
+	return math.Erfc((requiredSINRsDB[mcs]+interferenceDB-snrDB)/sinrSigmaDB/math.Sqrt2) / 2
 }
 
 // selectOverhearing returns the cheapest rate limit for an upload with snrDB at its drone and listenerSNRDB at another.
-func selectOverhearing(snrDB, listenerSNRDB, repairSecondsPerByte float64) (best mesh.Overhearing) {
+func selectOverhearing(snrDB, listenerSNRDB, busyShare, repairSecondsPerByte float64) (best mesh.Overhearing) {
 	unlimited, bestGain := findFastestMCS(snrDB-fastMarginDB), 0.0
 	for mcs := unlimited; mcs >= min(unlimited, minLimitedMCS); mcs-- {
-		share, extra := predictShare(mcs, listenerSNRDB), 8e-6/ratesMbit[mcs]-8e-6/ratesMbit[unlimited]
+		share, extra := (1-hiddenLossFactor*busyShare)*predictShare(mcs, listenerSNRDB), 8e-6/ratesMbit[mcs]-8e-6/ratesMbit[unlimited]
 		if gain := (share-minOverheardShare)*repairSecondsPerByte - extra; gain > bestGain {
 			best, bestGain = mesh.Overhearing{Share: share, RateCount: uint8(mcs + 1), ExtraSecondsPerByte: extra}, gain
 		}
@@ -56,7 +56,7 @@ func (s *Server) PredictOverhearing(signalDBm float64, client *predict.Motion, l
 	snrDB := signalDBm - getNoiseDBm(s.channel)
 	excessLossDB := predictSNR(s.channel, getSeparation(own, client, now)) - snrDB
 	listenerSNRDB := predictSNR(s.channel, getSeparation(&s.cells[index].Motion, client, now)) - max(excessLossDB-maxShadowingDB, 0)
-	return selectOverhearing(snrDB, listenerSNRDB, repairSecondsPerByte)
+	return selectOverhearing(snrDB, listenerSNRDB, s.busyFraction, repairSecondsPerByte)
 }
 
 // LimitRates implements mesh.Monitor.

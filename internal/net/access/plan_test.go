@@ -139,14 +139,15 @@ func TestDroneVisitsANearHostAndReturns(t *testing.T) {
 
 func TestRateIsLimitedOnlyWhereTheRepairsCostMore(t *testing.T) {
 	const cheap, costly = 1e-8, 2e-6 // seconds for each byte
-	equal := selectOverhearing(21, 21, costly)
-	require.Greater(t, equal.Share, 0.85*maxOverheardShare)
-	weaker := selectOverhearing(21, 15, costly)
+	equal := selectOverhearing(21, 21, 0, costly)
+	require.Greater(t, equal.Share, 0.85)
+	require.Less(t, selectOverhearing(21, 21, 0.4, costly).Share, 0.75)
+	weaker := selectOverhearing(21, 15, 0, costly)
 	require.Less(t, weaker.RateCount, equal.RateCount)
 	require.Greater(t, weaker.Share, 0.85)
 	require.Positive(t, weaker.ExtraSecondsPerByte)
-	require.Equal(t, mesh.Overhearing{}, selectOverhearing(21, 11, cheap))
-	require.Equal(t, mesh.Overhearing{}, selectOverhearing(21, -3, costly))
+	require.Equal(t, mesh.Overhearing{}, selectOverhearing(21, 11, 0, cheap))
+	require.Equal(t, mesh.Overhearing{}, selectOverhearing(21, -3, 0, costly))
 }
 
 func TestRateLimitLeavesAtLeastOneRate(t *testing.T) {
