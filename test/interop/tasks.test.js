@@ -102,7 +102,7 @@ test("imports a KMZ file of GDAL once, names what it leaves out, and refuses oth
   assert.match(await importFile(source), /^Added 0 sectors\. The map already had the other 1\./);
   await expectText(post.locator("#sectors"), MARKUP);
   await post.setInputFiles("#sector-file", { name: "plan.csv", mimeType: "text/csv", buffer: Buffer.from("name;lat") });
-  await expectText(post.locator("#sector-tools"), "neither GeoJSON, KML nor KMZ");
+  await expectText(post.locator("#sector-tools"), "expected a GeoJSON, KML or KMZ file");
   await post.setInputFiles("#sector-file", { name: "large.kml", mimeType: "text/xml", buffer: Buffer.alloc(17 << 20) });
   await expectText(post.locator("#sector-tools"), "over 16 MiB");
 

@@ -99,16 +99,16 @@ func TestImportNamesWhatItChanges(t *testing.T) {
 func TestBadFileGetsAClearError(t *testing.T) {
 	const polygon = `{"type": "Polygon", "coordinates": [[[11, 47], [11.01, 47], [11.01, 47.01]]]}`
 	for file, expected := range map[string]string{
-		"": "neither GeoJSON", "name;lat;lon": "neither GeoJSON", "<gpx/>": "<gpx>", "{}": "no usable polygon", "PK\x03\x04": "KMZ",
-		calTopoFile[:200]: "no valid GeoJSON", googleEarthFile[:400]: "no valid KML", createArchive(t, "roads.shp", ""): "no .kml file",
+		"": "expected a GeoJSON", "name;lat;lon": "expected a GeoJSON", "<gpx/>": "no usable polygon", "{}": "no usable polygon", "PK\x03\x04": "KMZ",
+		calTopoFile[:200]: "invalid GeoJSON", googleEarthFile[:400]: "invalid KML", createArchive(t, "roads.shp", ""): "no .kml file",
 		createArchive(t, "doc.kml", strings.Repeat(" ", MaxFileBytes+1)):                                       "over 16 MiB",
 		`{"crs": {"properties": {"name": "urn:ogc:def:crs:EPSG::32632"}}}`:                                     "EPSG:4326",
 		`{"type": "Polygon", "coordinates": [[[650000, 5230000], [650100, 5230000], [650100, 5230100]]]}`:      "WGS 84",
-		`{"type": "Polygon", "coordinates": [[[11, null], [11.01, 47], [11.01, 47.01]]]}`:                      "lacks its longitude or latitude",
-		strings.Replace(googleEarthFile, "11.01,47.01", "11,01;47,01", 1):                                      "LONGITUDE,LATITUDE",
+		`{"type": "Polygon", "coordinates": [[[11, null], [11.01, 47], [11.01, 47.01]]]}`:                      "[longitude, latitude]",
+		strings.Replace(googleEarthFile, "11.01,47.01", "11,01;47,01", 1):                                      "with decimal points",
 		strings.Replace(googleEarthFile, "11.01,47.01", "NaN,47", 1):                                           "WGS 84",
 		`{"type": "FeatureCollection", "features": [` + strings.Repeat(polygon+",", MaxCount) + polygon + "]}": "over 500 polygons",
-		"<kml><Placemark>" + strings.Repeat("<MultiGeometry>", 100_000):                                        "no valid KML",
+		"<kml><Placemark>" + strings.Repeat("<MultiGeometry>", 100_000):                                        "invalid KML",
 	} {
 		_, _, err := ParseFile([]byte(file))
 		require.ErrorIs(t, err, ErrInvalid)

@@ -21,7 +21,7 @@ const (
 )
 
 // Polygon is an outer ring followed by its holes. A ring need not repeat its first point.
-type Polygon [][]geo.Point
+type Polygon = [][]geo.Point
 
 // Area is a union of polygons, in metres from the south-west corner of their bounding box.
 type Area struct {

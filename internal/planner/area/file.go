@@ -1,17 +1,15 @@
 package area
 
 import (
-	"archive/zip"
-	"bytes"
 	"errors"
 	"fmt"
-	"path"
 	"slices"
 	"strings"
 
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/vuhara/swarmnet/internal/base/geo"
+	"github.com/vuhara/swarmnet/internal/base/geofile"
 	"github.com/vuhara/swarmnet/internal/base/input"
 )
 
@@ -23,13 +21,6 @@ const (
 	maxPointCount  = 100_000
 	maxListedNames = 20
 )
-
-// shape is a feature or a placemark. Its points hold the longitude in X and the latitude in Y.
-type shape struct {
-	name     string
-	polygons []Polygon
-	lines    [][]geo.Point
-}
 
 // ReadFile returns the union of the shapes with these names in a GeoJSON, KML or KMZ file. A file with one polygon needs no name.
 func ReadFile(filePath string, names []string) (*Area, error) {
@@ -44,34 +35,21 @@ func ReadFile(filePath string, names []string) (*Area, error) {
 	return a, nil
 }
 
-func parseFile(content []byte, names []string) (_ *Area, err error) {
-	if bytes.HasPrefix(content, []byte("PK")) {
-		if content, err = extractKML(content); err != nil {
-			return nil, err
-		}
-	}
-	var shapes []shape
-	switch text := strings.TrimSpace(input.DecodeText(content)); {
-	case strings.HasPrefix(text, "{"):
-		shapes, err = parseGeoJSON(text)
-	case strings.HasPrefix(text, "<"):
-		shapes, err = parseKML(text)
-	default:
-		err = errors.New("expected a GeoJSON, KML or KMZ file")
-	}
+func parseFile(content []byte, names []string) (*Area, error) {
+	shapes, err := geofile.Parse(content, maxFileBytes)
 	if err != nil {
 		return nil, err
 	}
-	shapes, err = selectShapes(listEnclosures(shapes), names)
+	shapes, err = selectShapes(slices.DeleteFunc(shapes, func(s geofile.Shape) bool { return s.Polygons == nil }), names)
 	if err != nil {
 		return nil, err
 	}
 	var polygons []Polygon
 	for _, selected := range shapes {
-		if err := selected.validate(); err != nil {
-			return nil, fmt.Errorf("shape %.60q: %w", selected.name, err)
+		if err := validateShape(selected); err != nil {
+			return nil, fmt.Errorf("shape %.60q: %w", selected.Name, err)
 		}
-		polygons = append(polygons, selected.polygons...)
+		polygons = append(polygons, selected.Polygons...)
 	}
 	pointCount := 0
 	if visitPoints(polygons, func(*geo.Point) { pointCount++ }); pointCount > maxPointCount {
@@ -80,44 +58,11 @@ func parseFile(content []byte, names []string) (_ *Area, err error) {
 	return newGeographicArea(polygons)
 }
 
-// extractKML returns the main document of a KMZ archive, which is its first KML file.
-func extractKML(content []byte) ([]byte, error) {
-	archive, err := zip.NewReader(bytes.NewReader(content), int64(len(content)))
-	if err != nil {
-		return nil, fmt.Errorf("invalid KMZ: %w", err)
-	}
-	index := slices.IndexFunc(archive.File, func(file *zip.File) bool { return strings.EqualFold(path.Ext(file.Name), ".kml") })
-	if index < 0 {
-		return nil, errors.New("the archive has no .kml file: export the area as GeoJSON, KML or KMZ")
-	}
-	file, err := archive.File[index].Open()
-	if err != nil {
-		return nil, fmt.Errorf("invalid KMZ: %w", err)
-	}
-	defer func() { _ = file.Close() }()
-	return input.ReadAll(file, maxFileBytes)
-}
-
-// listEnclosures returns the shapes that have a polygon, or a line that ends where it starts.
-func listEnclosures(shapes []shape) (enclosures []shape) {
-	for _, s := range shapes {
-		for _, line := range s.lines {
-			if len(line) > 3 && line[0] == line[len(line)-1] {
-				s.polygons = append(s.polygons, Polygon{line})
-			}
-		}
-		if len(s.polygons) > 0 {
-			enclosures = append(enclosures, s)
-		}
-	}
-	return enclosures
-}
-
 // selectShapes refuses to guess among several shapes, because a mission's map also has hazards and closed airspace.
-func selectShapes(shapes []shape, names []string) ([]shape, error) {
+func selectShapes(shapes []geofile.Shape, names []string) ([]geofile.Shape, error) {
 	var listed []string
 	for _, s := range shapes[:min(len(shapes), maxListedNames)] {
-		listed = append(listed, s.name)
+		listed = append(listed, s.Name)
 	}
 	switch {
 	case len(shapes) == 0:
@@ -128,24 +73,26 @@ func selectShapes(shapes []shape, names []string) ([]shape, error) {
 		return nil, fmt.Errorf(`the file has %d polygons, such as %.60q: list the names of those to cover in area.shapes, or set it to ["%s"] for all`, len(shapes), listed, AllShapes)
 	}
 	normalizeName := func(name string) string { return norm.NFKC.String(strings.Join(strings.Fields(name), " ")) }
-	isNamed := func(s shape, name string) bool { return strings.EqualFold(normalizeName(s.name), normalizeName(name)) }
+	isNamed := func(s geofile.Shape, name string) bool {
+		return strings.EqualFold(normalizeName(s.Name), normalizeName(name))
+	}
 	for _, name := range names {
-		if !slices.ContainsFunc(shapes, func(s shape) bool { return isNamed(s, name) }) {
+		if !slices.ContainsFunc(shapes, func(s geofile.Shape) bool { return isNamed(s, name) }) {
 			return nil, fmt.Errorf("no polygon is named %.60q; the names include %.60q", name, listed)
 		}
 	}
-	return slices.DeleteFunc(shapes, func(s shape) bool {
+	return slices.DeleteFunc(shapes, func(s geofile.Shape) bool {
 		return !slices.ContainsFunc(names, func(name string) bool { return isNamed(s, name) })
 	}), nil
 }
 
-func (s shape) validate() (err error) {
-	for _, polygon := range s.polygons {
+func validateShape(s geofile.Shape) (err error) {
+	for _, polygon := range s.Polygons {
 		if len(polygon) == 0 || slices.ContainsFunc(polygon, func(ring []geo.Point) bool { return len(ring) < 3 }) {
 			return errors.New("a polygon needs at least three points")
 		}
 	}
-	visitPoints(s.polygons, func(point *geo.Point) {
+	visitPoints(s.Polygons, func(point *geo.Point) {
 		if pointErr := geo.ValidateCoordinate(point.Y, point.X); pointErr != nil && err == nil {
 			err = fmt.Errorf("%w; expected degrees of WGS 84, with the longitude first", pointErr)
 		}

@@ -1,4 +1,4 @@
-package area
+package geofile
 
 import (
 	"cmp"
@@ -21,18 +21,22 @@ var spacedComma = regexp.MustCompile(`\s*,\s*`)
 
 // kmlGeometry is a Placemark or a MultiGeometry.
 type kmlGeometry struct {
-	Name     string `xml:"name"`
-	Polygons []struct {
+	Name        string `xml:"name"`
+	Description string `xml:"description"`
+	Polygons    []struct {
 		Outer string   `xml:"outerBoundaryIs>LinearRing>coordinates"`
 		Inner []string `xml:"innerBoundaryIs>LinearRing>coordinates"`
 	} `xml:"Polygon"`
-	Lines []string      `xml:"LineString>coordinates"`
-	Rings []string      `xml:"LinearRing>coordinates"`
-	Parts []kmlGeometry `xml:"MultiGeometry"`
+	Lines  []string      `xml:"LineString>coordinates"`
+	Rings  []string      `xml:"LinearRing>coordinates"`
+	Points []struct{}    `xml:"Point"`
+	Tracks []struct{}    `xml:"Track"`
+	Parts  []kmlGeometry `xml:"MultiGeometry"`
 }
 
-func parseKML(text string) (shapes []shape, err error) {
+func parseKML(text string) (shapes []Shape, err error) {
 	decoder := xml.NewDecoder(strings.NewReader(text))
+	decoder.Entity = xml.HTMLEntity
 	decoder.CharsetReader = func(label string, reader io.Reader) (io.Reader, error) {
 		if utf8.ValidString(text) { // also after the conversion of UTF-16
 			return reader, nil
@@ -53,15 +57,15 @@ func parseKML(text string) (shapes []shape, err error) {
 		if err != nil {
 			return nil, fmt.Errorf("invalid KML: %w", err)
 		}
-		s := shape{name: strings.TrimSpace(placemark.Name)}
+		s := Shape{Name: strings.TrimSpace(placemark.Name), Description: placemark.Description}
 		if err := s.addKML(placemark); err != nil {
-			return nil, fmt.Errorf("invalid KML in shape %.60q: %w", s.name, err)
+			return nil, fmt.Errorf("invalid KML in shape %.60q: %w", s.Name, err)
 		}
 		shapes = append(shapes, s)
 	}
 }
 
-func (s *shape) addKML(geometry kmlGeometry) (err error) {
+func (s *Shape) addKML(geometry kmlGeometry) (err error) {
 	parseRings := func(texts ...string) (rings [][]geo.Point) {
 		for _, text := range texts {
 			ring, ringErr := parseCoordinates(text)
@@ -70,9 +74,12 @@ func (s *shape) addKML(geometry kmlGeometry) (err error) {
 		return rings
 	}
 	for _, polygon := range geometry.Polygons {
-		s.polygons = append(s.polygons, append(parseRings(polygon.Outer), parseRings(polygon.Inner...)...))
+		s.Polygons = append(s.Polygons, append(parseRings(polygon.Outer), parseRings(polygon.Inner...)...))
 	}
-	s.lines = append(s.lines, parseRings(append(geometry.Lines, geometry.Rings...)...)...)
+	for _, line := range parseRings(append(geometry.Lines, geometry.Rings...)...) {
+		s.addLine(line)
+	}
+	s.OtherCount += len(geometry.Points) + len(geometry.Tracks)
 	for _, part := range geometry.Parts {
 		err = cmp.Or(err, s.addKML(part))
 	}
