@@ -27,3 +27,19 @@ func TestOnlyLostCoverageStartsAComparison(t *testing.T) {
 		}
 	})
 }
+
+func TestRescuerPostponesItsComparisonsUntilABurstOfBroadcastsHasEnded(t *testing.T) {
+	runMission(t, func(m *mission) {
+		rescuer := m.nodes[2]
+		m.connect(m.listNodes())
+		waitUntilIdle()
+		for _, isInBurst := range []bool{true, false} {
+			m.isInBurst.Store(isInBurst)
+			previousCount := rescuer.getCounter("mission_repairs")
+			time.Sleep(2 * time.Minute)
+			waitUntilIdle()
+			repairCount := rescuer.getCounter("mission_repairs") - previousCount
+			require.Equal(m.t, isInBurst, repairCount <= 1, "%d comparisons", repairCount)
+		}
+	})
+}

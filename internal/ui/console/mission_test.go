@@ -35,6 +35,7 @@ type mission struct {
 	// radio is nil while no handheld has a link. It is replaced and never modified.
 	radio         atomic.Pointer[radio]
 	isHandingOver atomic.Bool // the handhelds without a link
+	isInBurst     atomic.Bool // see mesh.Network.IsInBroadcastBurst
 	// checkDatagram, if it is set, sees each datagram that arrives, and reports whether it is lost instead.
 	checkDatagram func(origin, destination mesh.NodeID, payload []byte) (isLost bool)
 }

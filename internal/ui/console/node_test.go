@@ -107,7 +107,9 @@ func (r *process) GetDroneLinks() []mesh.Link {
 
 func (*process) ListDirectPeers() []mesh.NodeID { return nil }
 
-func (*process) IsInBroadcastBurst() bool { return false }
+func (r *process) IsInBroadcastBurst() bool {
+	return r.p.network != nil && r.p.network.isInBurst.Load()
+}
 
 func (r *process) IsHandingOver() bool { return r.p.network != nil && r.p.network.isHandingOver.Load() }
 
