@@ -28,6 +28,9 @@ func (l *Layer) GetBroadcastBusyShare() float64 {
 	return l.interfaces[InterfaceMesh].contention.busyShare
 }
 
+// HasNarrowMesh reports whether a drone's mesh channel is shared and 20 MHz wide.
+func (l *Layer) HasNarrowMesh() bool { return l.interfaces[InterfaceMesh].isNarrowMesh() }
+
 func (l *localNode) receiveBroadcast(packet *radio.Packet) bool {
 	return l.broadcastHandler != nil && l.broadcastHandler(Interface(packet.Data[0]-packetMeshBroadcast), packet.Data[1:], packet.SignalDBm)
 }

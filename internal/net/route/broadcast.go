@@ -32,6 +32,9 @@ const (
 	waveCostBytes, maxWaveBurst = 1400, 12
 	// From a busy share of slowWaveShare the rate falls, by maxWaveSlowdown at slowestWaveShare. Waves that collide take twice the frames.
 	slowWaveShare, slowestWaveShare, maxWaveSlowdown = 0.5, 0.7, 4
+	// On a narrow mesh of narrowDroneCount drones, a wave takes four times the broadcasts, and reaches the other roots late. The waves
+	// are then at least narrowWaveInterval apart, after a burst of narrowWaveBurst.
+	narrowDroneCount, narrowWaveInterval, narrowWaveBurst = 50, 700 * time.Millisecond, 2
 	// maxWaveDebt bounds how long a drone on a busy channel stays silent after the waves of those on a quiet one.
 	maxWaveDebt = 3 * maxWaveBurst
 	// In a burst, the ordinary messages leave burstReserveShare more of the mesh channel idle, for the urgent ones to the command posts.
@@ -113,7 +116,15 @@ func (b *broadcaster) GetWaveDelay(payloadBytes int) time.Duration {
 	if !b.canBroadcast(payloadBytes) {
 		return mesh.Never
 	}
-	return time.Duration(max(0, b.updateWaveDebt()-maxWaveBurst) * float64(b.getWaveInterval()))
+	burstCount := float64(maxWaveBurst)
+	if b.forwarder.isLargeAndNarrow() {
+		burstCount = narrowWaveBurst
+	}
+	return time.Duration(max(0, b.updateWaveDebt()-burstCount) * float64(b.getWaveInterval()))
+}
+
+func (f *forwarder) isLargeAndNarrow() bool {
+	return f.neighbors.layer.HasNarrowMesh() && f.directory.routes.reachableCount >= narrowDroneCount
 }
 
 func (b *broadcaster) canBroadcast(payloadBytes int) bool {
@@ -180,6 +191,9 @@ func (f *forwarder) IsInBroadcastBurst() bool {
 }
 
 func (b *broadcaster) getWaveInterval() time.Duration {
+	if b.forwarder.isLargeAndNarrow() {
+		return narrowWaveInterval
+	}
 	fullness := min(max((b.forwarder.neighbors.layer.GetBroadcastBusyShare()-slowWaveShare)/(slowestWaveShare-slowWaveShare), 0), 1)
 	return time.Duration((1 + fullness*(maxWaveSlowdown-1)) * waveCostBytes / max(b.forwarder.getFloodBytesPerSecond(), waveCostBytes) * float64(time.Second))
 }

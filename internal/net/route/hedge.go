@@ -55,8 +55,8 @@ func (f *forwarder) watchEnvelope(next *neighbor, e *envelope, now time.Duration
 	if h.debt = max(h.debt-1, 0); len(h.watched) == maxHedgeableCount || len(e.body) > maxHedgeableBytes {
 		return
 	}
-	dueTime := mesh.Never
-	if next.id.IsDrone() && len(e.blocked.getLinks()) < maxBlockedCount && e.detourCount < maxDetourCount {
+	dueTime, isChannelFull := mesh.Never, f.IsInBroadcastBurst() && f.isLargeAndNarrow()
+	if next.id.IsDrone() && !isChannelFull && len(e.blocked.getLinks()) < maxBlockedCount && e.detourCount < maxDetourCount {
 		dueTime = now + minHedgeDelay + hedgeRoundTripCount*next.link.Describe(now).RoundTrip
 		f.environment.WakeBy(dueTime)
 	}

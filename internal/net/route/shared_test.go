@@ -292,3 +292,15 @@ func (w *wifiSwarm) hasUsableRecords(handheldCount int) bool {
 	}
 	return outdatedCount*10 <= handheldCount*len(w.drones)
 }
+
+func TestLargeNarrowMeshAllowsAShorterBurstOfWaves(t *testing.T) {
+	for side, expectedCount := range map[int]int{3: 13, 8: 3} {
+		w := newConfiguredSwarm(t, simulator.Config{}, newSquare(side, 0.7), []geo.Point{{}}, "radio: {wifi: {profile: europe}, drone: {blockages_per_minute: 0}}")
+		w.Run(4 * time.Second)
+		waveCount := 0
+		for w.getRouter(drone(0)).Broadcast(testProtocol, nil) {
+			waveCount++
+		}
+		require.Equal(t, expectedCount, waveCount, side)
+	}
+}

@@ -30,7 +30,9 @@ type waveQueue struct {
 	waveTimer     timer.Timer
 }
 
-func (q *waveQueue) isWaveDeferred(e *entry) bool { return q.deferredWaves[e.Priority].Get(e.ID).entry == e }
+func (q *waveQueue) isWaveDeferred(e *entry) bool {
+	return q.deferredWaves[e.Priority].Get(e.ID).entry == e
+}
 
 // startWave broadcasts or defers the new entry e, whose root is this drone, if that is urgent and the channel has waves.
 func (l *Log) startWave(e *entry) {
