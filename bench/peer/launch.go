@@ -121,6 +121,11 @@ func (p *process) runNodes(ctx context.Context, directory string) (*Summary, err
 	processes := p.listProcesses()
 	records := make([]processRecord, len(processes))
 	group, ctx := errgroup.WithContext(ctx)
+	if p.Air == "" {
+		channelContext, cancel := context.WithDeadline(ctx, p.LoadStart.Add(p.scenario.DurationS.Duration()+p.Drain))
+		defer cancel()
+		group.Go(func() error { return p.runChannels(channelContext) })
+	}
 	for index, nodes := range processes {
 		group.Go(func() error {
 			command := exec.CommandContext(ctx, "/proc/self/exe", "node", directory, strconv.Itoa(index))

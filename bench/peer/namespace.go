@@ -27,6 +27,19 @@ func (p *process) configureKernel() (err error) {
 	return err
 }
 
+func (p *process) getEmulatorConfig() emulator.Config {
+	return emulator.Config{
+		Model: channel.NewModel(p.scenario, p.trace), Nodes: p.nodes, Now: p.getTraceTime, AirAddresses: p.listChannelAddresses(),
+		Locate: func(id mesh.NodeID) netip.AddrPort {
+			index := id.Index()
+			if id.IsHandheld() {
+				index = p.trace.DroneCount + index/handheldsPerProcess
+			}
+			return netip.AddrPortFrom(p.Backplane, uint16(firstBackplanePort+index))
+		},
+	}
+}
+
 // startEmulator binds the emulator's socket in the launcher's namespace, which the software under test cannot reach.
 func (p *process) startEmulator() error {
 	runtime.LockOSThread()
@@ -37,16 +50,7 @@ func (p *process) startEmulator() error {
 	if err := unix.Setns(parentNamespaceDescriptor, unix.CLONE_NEWNET); err != nil {
 		return err
 	}
-	p.emulator, err = emulator.New(emulator.Config{
-		Model: channel.NewModel(p.scenario, p.trace), Nodes: p.nodes, Now: p.getTraceTime,
-		Locate: func(id mesh.NodeID) netip.AddrPort {
-			index := id.Index()
-			if id.IsHandheld() {
-				index = p.trace.DroneCount + index/handheldsPerProcess
-			}
-			return netip.AddrPortFrom(p.Backplane, uint16(firstBackplanePort+index))
-		},
-	})
+	p.emulator, err = emulator.New(p.getEmulatorConfig())
 	if err := errors.Join(err, unix.Setns(ownNamespace, unix.CLONE_NEWNET), unix.Close(ownNamespace), unix.Close(parentNamespaceDescriptor)); err != nil {
 		return err
 	}

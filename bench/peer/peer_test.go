@@ -69,13 +69,44 @@ func TestLaunchRefusesLoadThatThePeersLack(t *testing.T) {
 	}
 }
 
-// The three drones form a line, so the NATS cluster needs Babel's two-hop route.
-func TestPeersCarryJobsAndMessages(t *testing.T) {
+func skipWithoutPeers(t *testing.T) {
 	_, babelErr := exec.LookPath("babeld")
 	_, kernelErr := os.Stat("/proc/sys/net/ipv4/tcp_rto_max_ms")
 	if os.Geteuid() != 0 || babelErr != nil || kernelErr != nil {
 		t.Skip("the peers need root, babeld and Linux 6.15 or later")
 	}
+}
+
+func requireAllCompleted(t *testing.T, s *scenario.Scenario, natsServer string, arguments ...string) *Summary {
+	var settings Settings
+	flags := pflag.NewFlagSet("", pflag.ContinueOnError)
+	settings.AddFlags(flags)
+	require.NoError(t, flags.Parse(arguments))
+	summary, err := Launch(t.Context(), s, settings, natsServer, filepath.Join(t.TempDir(), "run"))
+	require.NoError(t, err)
+	require.Positive(t, summary.Jobs.Offered)
+	for _, latencies := range []Latencies{summary.Jobs, summary.Messages} {
+		require.Equal(t, latencies.Offered, latencies.Completed, "%s", summary)
+	}
+	return summary
+}
+
+func TestPeersCarryJobsOnWiFi(t *testing.T) {
+	skipWithoutPeers(t)
+	s, err := scenario.Parse(`
+duration_s: 3
+area: {width_m: 2400, height_m: 100}
+drones: [{name: fleet, count: 3, speed_mps: [0, 0]}]
+handhelds: [{name: team, count: 6}]
+jobs: {deadline_s: 8, size_kb: [{value: 50}], phases: [{per_s: 3}]}
+radio: {wifi: {profile: three_radio}}`)
+	require.NoError(t, err)
+	requireAllCompleted(t, s, "", "--setup", "4s", "--drain", "8s")
+}
+
+// The three drones form a line, so the NATS cluster needs Babel's two-hop route.
+func TestPeersCarryJobsAndMessages(t *testing.T) {
+	skipWithoutPeers(t)
 	natsServer := filepath.Join(t.TempDir(), "nats-server")
 	output, err := exec.Command("go", "build", "-o", natsServer, "github.com/nats-io/nats-server/v2").CombinedOutput()
 	require.NoError(t, err, "%s", output)
@@ -91,16 +122,7 @@ radio: {drone: {shadowing_sigma_db: 0, correlation_time_s: 1}, handheld: {shadow
 	for _, jobs := range []string{JobsTCP, JobsJetStream} {
 		t.Run(jobs, func(t *testing.T) {
 			t.Parallel()
-			var settings Settings
-			flags := pflag.NewFlagSet("", pflag.ContinueOnError)
-			settings.AddFlags(flags)
-			require.NoError(t, flags.Parse([]string{"--jobs", jobs, "--setup", "15s", "--drain", "8s"}))
-			summary, err := Launch(t.Context(), s, settings, natsServer, filepath.Join(t.TempDir(), "run"))
-			require.NoError(t, err)
-			for _, latencies := range []Latencies{summary.Jobs, summary.Messages} {
-				require.Positive(t, latencies.Offered)
-				require.Equal(t, latencies.Offered, latencies.Completed, "%s", summary)
-			}
+			require.Positive(t, requireAllCompleted(t, s, natsServer, "--jobs", jobs, "--setup", "15s", "--drain", "8s").Messages.Offered)
 		})
 	}
 }

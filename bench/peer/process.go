@@ -118,9 +118,13 @@ func (p *process) openRadio() (err error) {
 	return errors.Join(err, p.configureKernel())
 }
 
+// getRadio must be called once for each node.
 func (p *process) getRadio(id mesh.NodeID) radio.Radio {
-	if p.frames != nil {
+	switch {
+	case p.frames != nil:
 		return p.frames
+	case p.scenario.HasWiFi():
+		return p.openWiFiRadio(id)
 	}
 	return p.emulator.GetRadio(id)
 }

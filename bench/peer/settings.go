@@ -35,6 +35,7 @@ type Settings struct {
 	UpdateInterval      time.Duration
 	SmoothingHalfLifeS  int
 	RoamingHysteresisDB float64
+	AccessBackoffDB     float64
 	DirectCopy          bool
 	MaxConnectionAge    time.Duration
 	CongestionControl   string
@@ -60,6 +61,7 @@ func (s *Settings) AddFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&s.UpdateInterval, "update-interval", time.Second, "babeld update-interval")
 	flags.IntVar(&s.SmoothingHalfLifeS, "smoothing-half-life", 0, "babeld smoothing-half-life in seconds")
 	flags.Float64Var(&s.RoamingHysteresisDB, "roaming-hysteresis", 3, "signal advantage in dB at which a handheld changes drones")
+	flags.Float64Var(&s.AccessBackoffDB, "access-backoff", 6, "dB by which a drone's access radio stays below its power limit, with radio.wifi.profile")
 	flags.BoolVar(&s.DirectCopy, "direct-copy", true, "copy images over link-local addresses, not over Babel's routes (tcp)")
 	flags.DurationVar(&s.MaxConnectionAge, "max-connection-age", 7*time.Second, "age at which an idle job connection is replaced; from 10 s on, BBR's RTT probe stalls an upload for 200 ms")
 	flags.StringVar(&s.CongestionControl, "congestion-control", "bbr", "net.ipv4.tcp_congestion_control")
