@@ -31,4 +31,4 @@ What remains of the tail is the 0.3 to 0.8 s in which a loaded link decides that
 | Their mesh hops | 9,565, 9,892 | 14,906, 16,542 |
 | Messages delivered after 3 s of drain | 100%, 99.7% | 95%, 88% |
 
-The copies appear where the channel is already congested, and overload it.
+The copies appear where the channel is already congested, and overload it. [A later version](urgent-tail.md) works.

@@ -58,3 +58,37 @@ The routes of 1,000 drones grew by only 90 drones a second, because each hop of 
 
 1,000 drones are still ready only after 16.5 s, against 22 s before and 4.9 s for 150. In the next 12 s each sends 4.7 KB/s of control traffic, against 2.6 KB/s at 150, and the channel is 39% busy, against 14%.
 The swarm makes only 15 new lists a second then, so the excess is probably the rest of the start's lists. That was not traced, and `large.yaml`'s load has not run on Wi-Fi.
+
+### The start's lists, traced
+
+`routing-study -mesh 0 -seed 41 -duration 4s` with 1,000 drones on 31 km, and a temporary count of bytes. The lists took 13 to 14 MB/s for five seconds, whereas one copy of each at every drone is about 22 MB in all.
+Every link that was added during the start got all recent lists, and all drones renewed their lists 3 s after the start, at once.
+
+| | Ready | Lists in the next 4 s | Mesh busy then |
+|---|---|---|---|
+| Before | 13.6 s | 4.5 MB/s | 52% |
+| A new link to a reachable drone carries no floods while the routes grow; the interval of the lists follows the present size, with a random factor | 10.2 s | 1.2 MB/s | 34% |
+
+150 drones are ready after 5.1 s either way. **The target of 5 s for 1,000 is missed.** The routes grow by about 190 drones a second, on a channel that is 60 to 67% busy.
+
+With 16,700 handhelds, the directory's start follows: the mesh is 74% busy 2 s after the last drone is ready, and 51% after 7 s. Registrations cross about 25 hops, and take 1.3 MB/s in their first repetitions.
+
+**1,000 drones do not carry the load.** These runs are `large.yaml` on `three_radio` with the images of `wifi.yaml`, and two thirds of its rates: 1,333 jobs and 22,000 messages a second for 6 s. 150 drones carry that much for each drone.
+
+| The load begins | Seed | Mesh busy | Jobs on time | Messages delivered after a drain of 4 or 5 s |
+|---|---|---|---|---|
+| When the drones are ready | 8101 | 85% after 1 s, then 95% | 36% | 30% |
+| 8 s later | 8102 | 86% after 1 s, then 93% | 43% | 34% |
+
+In the first run, most recipients were still unknown, and lookups took up to 32,000 hops a second. In the second, the channel was 51% busy before the load began. Nearly all maydays still arrived within 0.4 s.
+A probable further cause is the area's edge: among 150 drones on 12 km, most of the 6 km in which a frame is sensed is empty, and among 1,000 it is not. `large.yaml`'s own load, with inputs of 400 KB that do not compress, was not run.
+
+## Frames that were not saved
+
+| Option | Result on `wifi-europe.yaml --seed 9603 --job-rate 15 --message-rate 250 --duration 30s` |
+|---|---|
+| **A handheld's beacon leaves with any batch in the second half of its interval** | Its control frames fall from 415 to 203 a second, and the frames for each message from 35.5 to 34.6 |
+| 15 instead of 50 link lists a second on a loaded 20 MHz mesh, in the same run | The bytes of the updates fall by 15%, and the airtime of control frames does not fall. Dropped |
+
+Six frames for each message are out of reach at such a rate: the 750 beacons of the drones alone are three. A mayday costs about 750 broadcasts, 2,500 receipts and their acknowledgements.
+Receipts that wait for the handheld's next beacon would save most of those, but the offer after 1 s, which repairs a missed wave, would have to wait too.

@@ -42,7 +42,7 @@ The mesh went to 91% busy, and was still at 89% 8 s after the load had ended.
 The wrong guess was that a burst belongs in batches because broadcasts are slow. The flood took 3.5 MB/s with its duplicates and detours, on the weak links too, whereas a wave in a burst takes 11 frames.
 The last row allowed 49 waves a second. At 50 maydays a second they collided, and each took 40 frames, so the limit is now 24.
 
-**500 maydays in 10 s still collapse the mesh.** The median at the post is 0.6 s instead of 6.2 s, but over 1% had not reached it 9 s after the last one, and a quarter of the deliveries were missing.
+**500 maydays in 10 s still collapsed the mesh,** until [a later change](mayday-burst.md). The median at the post is 0.6 s instead of 6.2 s, but over 1% had not reached it 9 s after the last one, and a quarter of the deliveries were missing.
 The urgent unicasts to the post take 3,500 to 7,000 hops a second with their retries, each in a frame of its own, and no flow control covers them.
 
 On links that do not interfere, `mass-mayday` has 53 / 121 ms at the post and 201 / 508 ms at all hands, against 48 / 105 and 191 / 487 before (seed 8101).

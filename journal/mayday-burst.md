@@ -19,5 +19,36 @@ The posts can thus have every mayday at once, and all hands cannot.
 | The same, without those comparisons | 8102 | **85% after 4 s** | Median 598 ms, 45% over 0.8 s | Hedges, retries and urgent receipts made 3,300 urgent hops a second |
 | Hedges merge; receipts are ordinary and retries wait 2.5 s; waves slow down from 50% busy; messages leave more room | 8102 | 49 to 55% | Median 60 ms, slowest 478 ms | Comparisons that had begun before the burst still took 2.4 MB/s |
 | The post's budget for repairs falls too; with 200 jobs and 3,333 messages a second | 8103 | 50 to 58% | Median 79 ms, slowest 821 ms | Messages that follow a deferred mayday were late, and closed the flow windows |
+| The sender sends a deferred mayday along with a later message | 8103 | 51 to 54% | Median 84 ms, slowest 933 ms, whose sender had no link for 0.9 s | |
 
-The last row but one changed four things at once, and their separate gains were not measured.
+The fifth row changed four things at once, and their separate gains were not measured. In the sixth, with a long drain, all hands had the median mayday after 16 s and 99% after 42 s, and nothing was lost.
+
+## Wrong guesses
+
+- That one seed was enough. The third row held on seed 8101, and collapsed on 8102.
+- That the reserve for the posts could be added to a path's load. That load also has the waits of the links, so the ordinary messages stayed near 270 a second on an idle mesh. The reserve is now added to the busy share alone.
+- That a recipient's request for the mayday, which a later message waits for, would be the cause of late receipts. Sending it unasked saves a round trip and a packet type, but takes 0.9 instead of 0.3 to 0.6 MB/s, and the ordinary messages were no faster.
+
+## The 20 MHz mesh
+
+`wifi-europe.yaml --seed 8104 --job-rate 12 --message-rate 200`, with the same burst. A wave takes about 110 broadcasts there, and reaches the other roots so late that all 50 maydays of the first second were broadcast.
+
+| | Mesh broadcasts in the first second | Mesh busy | At the post |
+|---|---|---|---|
+| The limits of the wide mesh | 982 | 39 to 49%, collapsed | 263 of the first 324 were over 0.9 s late or missing when the run was stopped |
+| Three waves at once, then 1.4 a second; no hedges in a burst | 320 | 29 to 34% | Median 110 ms; 13 of 498 over 1 s; slowest 4.9 s |
+
+All hands then need minutes for 500 maydays, by waves and by repair. That was not run to its end.
+
+## The random trials
+
+`simulate --wifi` has a new fault, 15 to 44 maydays at once. It showed that the log's budget ignored the swarm's size: six drones on a busy 20 MHz channel had 2 KB/s each, and two of 120 seeds were not finished a minute after their faults. One of them had no mayday, only many large entries.
+Below 100 drones the budget now grows, up to 20 KB/s. A trial with nine such faults and a log of 48 KB then delivered everything, but had not deleted its entries after a minute (seed 453152 at that time). The fault is therefore drawn at most twice in a trial.
+
+## What stands in the way
+
+- The last mayday reaches all hands after about 40 s, and ordinary messages are late until then. Only smaller entries or faster broadcasts would change that. Of an entry's 610 bytes, about 130 are two signatures, and the wave adds a third.
+- A deferred mayday has its third copy only after its wave. The post has it by then.
+- The receipts of 500 maydays take over a minute to reach all drones, within the log's budget.
+
+The new state is the root's queue of waves, and one flag on an entry. No stored format changed.

@@ -22,3 +22,16 @@ Two lost frames on several hops, and one waited 0.9 s for a predecessor whose ba
 **Wrong guess: that a bounded share of hedges is harmless.** The bound is for one drone, and a path has a dozen. In [a mass mayday](mayday-burst.md) the post got nearly every datagram twice, and answered each. With the merging, about as many copies end as are made.
 
 The remaining slow messages meet a handover of their recipient, which takes 290 ms, or lose a frame on access, where no other path exists.
+
+## The last handheld of a mayday
+
+A mayday counts at its last recipient, and on `wifi-europe.yaml` half of the urgent messages are maydays. With `--seed 9602 --job-rate 12 --message-rate 200 --duration 50s` and 25 maydays, three left one handheld waiting for the offer after 1 s.
+Each was in a corner of the area, at about −85 dBm, where it decoded two of five broadcasts. The drone now also sends a unicast to its weakest clients, which the radio repeats.
+
+| Unicasts to | Maydays over 1 s at their last handheld | Urgent p99 | Unicasts for each mayday |
+|---|---|---|---|
+| None | 3 | 1,074 ms | 33 |
+| Links below 2.25 MB/s, at most four in a cell | 1 | 1,042 ms | 46 |
+| **Below 2.75 MB/s, at most eight** | 0 | 553 ms | 99 |
+
+The last row also has other changes to the 20 MHz mesh. Its slowest mayday went to a handheld that had been without a drone, 16 ms after its new link came up.
