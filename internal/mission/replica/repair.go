@@ -233,6 +233,8 @@ func (r *Replica) advanceSessions() {
 		if now >= dueAt && !p.sessions.Has(peer) {
 			if p.dueAt.Delete(peer); r.shouldPostpone() {
 				r.schedule(peer, time.Duration(r.config.Environment.Random.Int64N(int64(r.getRoundInterval()))))
+			} else if r.shouldDefer() {
+				r.schedule(peer, time.Duration(r.config.Environment.Random.Int64N(int64(r.config.Environment.Deferral))))
 			} else {
 				r.startSession(peer)
 			}
@@ -256,6 +258,13 @@ func (r *Replica) advanceSessions() {
 func (r *Replica) shouldPostpone() bool {
 	const comparisonsPerStart = 256 // so that an endless burst stops no repair
 	return r.config.Network.IsInBroadcastBurst() && !r.isPost(r.self) && r.config.Environment.Random.IntN(comparisonsPerStart) > 0
+}
+
+// shouldDefer holds for most comparisons of a rescuer on a congested mesh. They would fetch the events of the messages that
+// flow control delays.
+func (r *Replica) shouldDefer() bool {
+	const comparisonsPerStart = 8
+	return r.config.Environment.Deferral > 0 && !r.isPost(r.self) && r.config.Environment.Random.IntN(comparisonsPerStart) > 0
 }
 
 // endSession lets the next command post stand in for one that did not answer.

@@ -17,6 +17,8 @@ const (
 	// A drone hedges one of envelopesPerHedge urgent messages, after a burst of maxHedgeBurst. On a congested channel, where
 	// every acknowledgement is late, the copies thus stay a bounded share of the urgent messages.
 	envelopesPerHedge, maxHedgeBurst = 16, 6
+	// A narrow mesh gets no hedge from this busy share on, because the bursts of all drones would keep it full.
+	maxNarrowBusyShare = 0.36
 	// A larger envelope is acknowledged late because of its own airtime.
 	maxHedgeableBytes = 4 * mesh.PacketPayloadBytes
 	// A drone remembers up to maxHedgeableCount envelopes for mergeDuration, and ends a copy where that rejoins their path.
@@ -55,9 +57,10 @@ func (f *forwarder) watchEnvelope(next *neighbor, e *envelope, now time.Duration
 	if h.debt = max(h.debt-1, 0); len(h.watched) == maxHedgeableCount || len(e.body) > maxHedgeableBytes {
 		return
 	}
-	dueTime, isChannelFull := mesh.Never, f.IsInBroadcastBurst() && f.isLargeAndNarrow()
+	described := next.link.Describe(now)
+	dueTime, isChannelFull := mesh.Never, f.IsInBroadcastBurst() && f.isLargeAndNarrow() || described.NarrowBusyShare >= maxNarrowBusyShare
 	if next.id.IsDrone() && !isChannelFull && len(e.blocked.getLinks()) < maxBlockedCount && e.detourCount < maxDetourCount {
-		dueTime = now + minHedgeDelay + hedgeRoundTripCount*next.link.Describe(now).RoundTrip
+		dueTime = now + minHedgeDelay + hedgeRoundTripCount*described.RoundTrip
 		f.environment.WakeBy(dueTime)
 	}
 	h.watched = append(h.watched, watchedEnvelope{next, now, dueTime, slices.Clone(f.header[1:]), slices.Clone(e.body)})

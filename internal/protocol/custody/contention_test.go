@@ -80,3 +80,37 @@ func TestListedPositionsReplaceTheSurvey(t *testing.T) {
 	require.Equal(t, float64(distantMetres), holders[0].Position.Distance(holders[2].Position))
 	require.Zero(t, holders[0].Environment.Counters["custody_surveys"])
 }
+
+func TestCongestionDefersTheThirdCopyOfAnOverdueItemAndItsQueries(t *testing.T) {
+	const deferral = 20 * time.Second
+	s := newLineSwarm(t, 1, Tuning{})
+	s.Connect(s.AddNode(mesh.HandheldID(0)).Environment.Self.ID, mesh.DroneID(1))
+	for _, drone := range s.drones {
+		drone.Environment.Deferral = deferral
+	}
+	overdue, err := s.drones[0].Add(s.newItem(itemID, 0))
+	require.NoError(t, err)
+	s.Run(time.Second)
+	stateCount := 0
+	s.Filter = func(d harness.Datagram) bool {
+		if d.Protocol == mesh.ProtocolCustody && d.Payload[0] == typeState {
+			stateCount++
+		}
+		return true
+	}
+	s.Run(deferral - time.Second)
+	require.Equal(t, 2, overdue.GetHolderCount())
+	require.Zero(t, stateCount)
+	s.waitForThreeHolders(3 * time.Second)
+}
+
+func TestCongestionDefersNoRepairAndNoThirdCopyForAnAbsentDestination(t *testing.T) {
+	s := newLineSwarm(t, 1, Tuning{})
+	for _, drone := range s.drones {
+		drone.Environment.Deferral = time.Minute
+	}
+	holders := s.addWaitingItem()
+	holders[0].Crash()
+	holders[1].Crash()
+	s.waitForThreeHolders(2 * repairTimeout)
+}

@@ -21,7 +21,7 @@ const (
 	pathGain, fastGain, maxDecrease = 0.6, 2, 0.4
 	// In the time t after the congestion of a processor or a radio, the window grows by at most the factor exp((t/growthTime)²).
 	// Backlogs would renew the congestion if they were released together.
-	growthTime = 9 * time.Second
+	growthTime = 5500 * time.Millisecond
 	// congestionMemory is how long a congested resource determines the guaranteed rate.
 	congestionMemory = 5 * time.Second
 
@@ -30,7 +30,7 @@ const (
 	// A radio is congested when it carries transfers, and a new one would get less than minGrantedShare of its link.
 	minGrantedShare = 0.25
 
-	// Messages keep guaranteedPerSecond on a congested processor or path, which is 1.5 times a drone's peak load.
+	// Messages keep guaranteedPerSecond on a congested processor, mesh link or path, which is 1.5 times a drone's peak load.
 	guaranteedPerSecond = 50
 	// Beyond maxGuaranteedRoundTrip the rate falls, so that the queues of a collapsed mesh drain.
 	maxGuaranteedRoundTrip = 2 * time.Second
@@ -63,6 +63,8 @@ type flowWindow struct {
 	costSeconds [resourceCount]float64
 	// The smoothed loads are separate, because the prompt receipts of the drone's own handhelds would hide a collapse of the mesh.
 	relayedLoad, linkedLoad float64
+	isNarrow                bool          // the mesh has 20 MHz
+	backlogLoad             float64       // is added to each sample; see recordAge
 	linkedAt                time.Duration // of the latest sample
 }
 
@@ -151,9 +153,19 @@ func (w *flowWindow) recordPathLoad(now time.Duration, load float64, isLinked bo
 	if isLinked {
 		mean, w.linkedAt = &w.linkedLoad, now
 	}
-	if *mean += (min(load, maxLoad) - *mean) * w.getSampleWeight(1.0/8); *mean > 1 {
+	if *mean += (min(load+w.backlogLoad, maxLoad) - *mean) * w.getSampleWeight(1.0/8); *mean > 1 {
 		w.congestedAt[resourcePaths] = now
 	}
+}
+
+// recordAge takes the wait of a submission at its sender. A narrow mesh at a load of 1 already loses jobs, so an old backlog leaves them room.
+func (w *flowWindow) recordAge(age time.Duration) {
+	const maxBacklogLoad, minAge, fullAge = 0.6, 5 * time.Second, 10 * time.Second
+	var load float64
+	if w.isNarrow {
+		load = maxBacklogLoad * min(max(float64(age-minAge)/float64(fullAge-minAge), 0), 1)
+	}
+	w.backlogLoad += (load - w.backlogLoad) / 4
 }
 
 // getSampleWeight returns at least minWeight, and so much that the mean of a small window's samples forgets within two round trips.
@@ -165,7 +177,15 @@ func (w *flowWindow) getPathLoad() float64 { return max(w.relayedLoad, w.linkedL
 
 // getIdleLimit returns the size from which the window starts.
 func (w *flowWindow) getIdleLimit() float64 {
-	return min(max(idleTime.Seconds()/w.costSeconds[resourcePaths], minIdleWindow), maxIdleWindow)
+	return min(max(w.getIdleFactor()*idleTime.Seconds()/w.costSeconds[resourcePaths], minIdleWindow), maxIdleWindow)
+}
+
+// getIdleFactor scales the unused part of a window. A narrow mesh takes over 10 s to recover from a burst of all windows.
+func (w *flowWindow) getIdleFactor() float64 {
+	if w.isNarrow {
+		return 0.6
+	}
+	return 1
 }
 
 // recordCost takes the time of a message at the rate that congested guarantees.
@@ -185,7 +205,7 @@ func (w *flowWindow) adaptLimit(now time.Duration, hasWaiting bool) (isCongested
 	case calmTime <= reviewInterval:
 		w.limit = min(w.limit, 1.25*peak+1)
 	case calmTime >= congestionMemory && !hasWaiting:
-		w.limit = max(min(w.limit, 4*peak), 0.85*w.limit, w.getIdleLimit())
+		w.limit = max(min(w.limit, 4*w.getIdleFactor()*peak), 0.85*w.limit, w.getIdleLimit())
 	}
 	const loadDecay = 0.85 // while no receipt would correct a load
 	if w.usedCount == 0 {
@@ -234,6 +254,7 @@ func (c *Custodian) sampleResources(s *pendingSubmission, senderLag time.Duratio
 	if lag > maxLag || lag > maxLag/2 && now-s.queuedAt > backlogAge { // a backlog is late anyway, and must not make the drone shed jobs
 		w.congestedAt[resourceProcessor] = now
 	}
+	share := maxRadioShare - (maxRadioShare-minRadioShare)*min(max((now-s.queuedAt).Seconds()/backlogAge.Seconds(), c.JobShedShare/fullShedShare), 1)
 	var radioSeconds float64
 	if access, _ := c.network.GetLink(s.item.Origin); isCongested(&access) { // a rerouted submission has no link
 		radioSeconds = sizeBytes / max(access.RadioBytesPerSecond, 1)
@@ -246,12 +267,13 @@ func (c *Custodian) sampleResources(s *pendingSubmission, senderLag time.Duratio
 			pathSeconds = max(pathSeconds, airSeconds*meanHopCount*float64(min(droneCount, maxContenderCount))/meshShare)
 		}
 		w.recordCost(resourcePaths, now, pathSeconds)
+		w.isNarrow = sampled.NarrowBusyShare > 0
+		w.recordAge(now - s.queuedAt)
 		if c.JobShedShare > 0 && isCongested(sampled) {
-			radioSeconds = max(radioSeconds, airSeconds)
+			radioSeconds = max(radioSeconds, min(airSeconds, share/guaranteedPerSecond))
 		}
 	}
 	if radioSeconds > 0 {
-		share := maxRadioShare - (maxRadioShare-minRadioShare)*min(max((now-s.queuedAt).Seconds()/backlogAge.Seconds(), c.JobShedShare/fullShedShare), 1)
 		w.recordCost(resourceRadio, now, radioSeconds/share)
 		w.congestedAt[resourceRadio] = now
 	}

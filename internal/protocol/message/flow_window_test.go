@@ -61,7 +61,7 @@ func TestWindowGrowsGraduallyAfterALag(t *testing.T) {
 	w := &backloggedWindow{flowWindow: newFlowWindow(0)}
 	w.measureRate(time.Minute, roundTrip, func() { w.congestedAt[resourceProcessor] = w.now })
 	require.Less(t, w.measureRate(2*time.Second, roundTrip, func() {}), 1.2*guaranteedPerSecond, "it spans the gap between two uploads")
-	w.measureRate(18*time.Second, roundTrip, func() {})
+	w.measureRate(10*time.Second, roundTrip, func() {})
 	require.Greater(t, w.measureRate(time.Second, roundTrip, func() {}), 40.0*guaranteedPerSecond)
 }
 
@@ -98,6 +98,18 @@ type linkedNetwork struct {
 func (n linkedNetwork) GetLink(mesh.NodeID) (mesh.Link, bool) { return n.access, true }
 
 func (n linkedNetwork) GetDroneLinks() []mesh.Link { return []mesh.Link{n.meshLink} }
+
+func TestSlowMeshLeavesOrdinaryMessagesTheirGuaranteedRate(t *testing.T) {
+	access := mesh.Link{BytesPerSecond: 2.5e6, GrantedBytesPerSecond: 2.5e6, RadioBytesPerSecond: 6e6}
+	meshLink := mesh.Link{BytesPerSecond: 125e3, RadioBytesPerSecond: 375e3}
+	for _, sizeBytes := range []int{400, 4000} {
+		c := newSwarm(t, 1, 1, 1).drones[0].Custodian
+		now := c.Clock.Now()
+		c.network, c.JobShedShare, c.flow.roundTrip = linkedNetwork{c.network, access, meshLink}, 1, time.Second
+		c.sampleResources(&pendingSubmission{envelope: &envelope{}, item: &custody.Item{Body: make([]byte, sizeBytes)}, queuedAt: now}, 0)
+		require.InDelta(t, guaranteedPerSecond, c.flow.getGuaranteedLimit(now), 1e-9, "sizeBytes %d", sizeBytes)
+	}
+}
 
 func TestGuaranteedRateFollowsTheCongestedResource(t *testing.T) {
 	const sizeBytes = 300

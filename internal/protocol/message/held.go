@@ -105,7 +105,7 @@ func (t *heldTask) getPredecessor() ID {
 func (t *heldTask) getOffer() offer {
 	h := t.message
 	offered := h.buildOffer(h.custodian.Clock, h.isCarried || !h.isConfirmed() || h.copy.GetPartner() != h.firstPartner || !h.custodian.dispatcher.isReachable(h.id.Sender.ID))
-	offered.wasPushed = h.postponed != nil && t.attemptCount > 0
+	offered.wasPushed = h.postponed != nil && t.attemptCount > 0 || t.pushedAt != 0 && h.custodian.Clock.Now()-t.addedAt < minCheckedAge
 	return offered
 }
 
