@@ -169,31 +169,34 @@ func (l *Log) trackPositions(ctx context.Context) (err error) {
 		if time.Since(l.tracker.sentAt[address]) < minPositionInterval || listErr != nil {
 			continue
 		}
-		records, selectErr := l.selectPersonsIncidents(ctx, report.Phone, own[address])
+		records, latestID, selectErr := l.selectPersonsIncidents(ctx, report.Phone, own[address])
 		if err = errors.Join(err, selectErr); len(records) > 0 {
-			err = errors.Join(err, l.sendPosition(ctx, report, records))
+			err = errors.Join(err, l.sendPosition(ctx, report, records, latestID))
 		}
 	}
 	return errors.Join(err, listErr)
 }
 
 // selectPersonsIncidents removes from records, which have the address of phone, those of other holders of that callsign.
-func (l *Log) selectPersonsIncidents(ctx context.Context, phone string, records []*fold.Incident) ([]*fold.Incident, error) {
+// It also returns the mayday that is known to be the latest of phone, or "".
+func (l *Log) selectPersonsIncidents(ctx context.Context, phone string, records []*fold.Incident) (_ []*fold.Incident, latestID string, _ error) {
 	person, err := l.handheld.IdentifyAuthor(ctx, phone)
 	if err != nil {
-		return nil, fmt.Errorf("identify the person of phone %q: %w", phone, err)
+		return nil, "", fmt.Errorf("identify the person of phone %q: %w", phone, err)
 	}
-	return slices.DeleteFunc(records, func(record *fold.Incident) bool { return !person.CoversPerson(record.PersonID) }), nil
+	return slices.DeleteFunc(records, func(record *fold.Incident) bool { return !person.CoversPerson(record.PersonID) }), getLast(event.FormatIDs(person.Names)), nil
 }
 
 // selectPosition returns where the sender of records is, and the age of that position. It returns nil if nothing is known
 // beyond what records show. No fix is no news, and a handheld may lie elsewhere than its owner, so only its movement counts.
-func (t *positionTracker) selectPosition(report service.PositionReport, records []*fold.Incident) (_ *client.Position, age time.Duration) {
+// latestID, unless it is empty, names the latest mayday: after a lost disk, an earlier one may have a higher clock.
+func (t *positionTracker) selectPosition(report service.PositionReport, records []*fold.Incident, latestID string) (_ *client.Position, age time.Duration) {
 	var latest *fold.Incident // of the latest mayday with the sender's own position
 	var located fold.MaydayMessage
 	for _, record := range records {
 		for _, mayday := range record.Maydays {
-			if mayday.Position != nil && mayday.PositionSource != client.PositionSourcePairedHandheld && (latest == nil || latest == record || record.LocatedClock > latest.LocatedClock) {
+			isLater := latest == nil || mayday.ID == latestID || located.ID != latestID && (latest == record || record.LocatedClock > latest.LocatedClock)
+			if mayday.Position != nil && mayday.PositionSource != client.PositionSourcePairedHandheld && isLater {
 				latest, located = record, mayday
 			}
 		}
@@ -217,8 +220,8 @@ func (t *positionTracker) selectPosition(report service.PositionReport, records 
 }
 
 // sendPosition sends the position of the person of report if one of its incidents records shows another.
-func (l *Log) sendPosition(ctx context.Context, report service.PositionReport, records []*fold.Incident) error {
-	position, age := l.tracker.selectPosition(report, records)
+func (l *Log) sendPosition(ctx context.Context, report service.PositionReport, records []*fold.Incident, latestID string) error {
+	position, age := l.tracker.selectPosition(report, records, latestID)
 	if position == nil || !fold.HasMoved(l.tracker.unfolded[report.Address()], position) || !slices.ContainsFunc(records, func(record *fold.Incident) bool {
 		return record.IsPositionReported || record.PositionSource == client.PositionSourcePairedHandheld || fold.HasMoved(record.GetDestination(), position)
 	}) {

@@ -313,7 +313,7 @@ func (l *Log) CancelPhoneMayday(ctx context.Context, callsign string) error {
 	phone := l.handheld.GetRoster().GetPhone(l.handheld.GetContact().ID, callsign)
 	records, err := l.readEntries(ctx, l.listOpenMaydays(phone.Address()))
 	if err == nil {
-		records, err = l.selectPersonsIncidents(ctx, callsign, records)
+		records, _, err = l.selectPersonsIncidents(ctx, callsign, records)
 	}
 	if err == nil && len(records) == 0 { // after a read error, the cancellation still ends what the replica can name
 		return fmt.Errorf("open mayday of phone %q %w", callsign, service.ErrNotFound)

@@ -7,6 +7,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/identity"
 	"github.com/vuhara/swarmnet/internal/mission/event"
+	"github.com/vuhara/swarmnet/internal/protocol/message"
 )
 
 // AddPairing stores the event.KindPairing of a phone of this handheld, unless the replica has it.
@@ -45,10 +46,14 @@ func (r *Replica) HasOtherHolder(handheld mesh.NodeID, callsign string, personID
 	}), t.err
 }
 
-// IdentifyAuthor returns the Phone, PersonID and Traits that an event of phone would get now.
+// IdentifyAuthor returns the Phone, PersonID and Traits that an event of phone would get now. Its Names has the mayday
+// of phone that is the latest whatever the clocks say, if this handheld has that intent.
 func (r *Replica) IdentifyAuthor(phone string) (event.Event, error) {
 	t, e := r.beginTransaction(), event.Event{Phone: phone}
 	r.setPerson(t, &e, r.config.GetPersonID(phone))
+	if latest := r.intents.byKey[getIntentKey(event.KindMayday, phone)]; latest != nil {
+		e.Names = []message.ID{latest.ID}
+	}
 	return e, t.err
 }
 

@@ -248,3 +248,23 @@ func getLastSent(p *commandPost) message.Status {
 func getEventKey(id message.ID) string {
 	return string(event.AppendID(wire.Buffer("mission/event/"), id))
 }
+
+// The earlier mayday is an incident of its own and has the higher clock. The handheld has no fix that would correct the position.
+func TestMaydayAfterADiskLossKeepsItsPositionBesideAnEarlierIncident(t *testing.T) {
+	runMission(t, func(m *mission) {
+		sender := m.nodes[1]
+		m.send(sender, "", client.Mayday{Position: getPositionEast(100, 0)}, "h2")
+		m.deliverAll()
+		m.clockSteps[sender.self] = -3 * time.Hour
+		m.eraseDisk(sender)
+		id := m.send(sender, "", client.Mayday{Position: getPositionEast(2000, 0)}, allHands)
+		for range 2 {
+			m.deliverAll()
+			require.Len(m.t, sender.listIncidents("status=open"), 2)
+			for _, p := range m.listNodes() {
+				require.Equal(m.t, getPositionEast(2000, 0), p.listIncidents("message_id=" + id)[0].GetDestination(), p.self.String())
+			}
+			m.restart(sender)
+		}
+	})
+}

@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"encoding/json"
 	"sync/atomic"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/mission/event"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/store"
+	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 )
 
 func TestFormerTeamMemberGivesItsLastCopyToThePosts(t *testing.T) {
@@ -209,4 +211,27 @@ func TestAssignmentHoldsWhileItDecidesOneRoot(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The closure names a private mayday too, so the posts merge the two others, and the assignee does not.
+func TestKnownIssueAssigneeKeepsAnOldPositionAfterTheSenderLostItsDisk(t *testing.T) {
+	knownissue.Expect(t, "the assignee lacks the private mayday that joins the two others at the posts")
+	runMission(t, func(m *mission) {
+		post, sender := m.nodes[0], m.nodes[1]
+		id := m.send(sender, "", client.Mayday{Position: getPositionEast(100, 0)}, allHands)
+		m.deliverAll()
+		m.respond(post, id, client.ResponseClosed, "")
+		m.deliverAll()
+		m.send(sender, "", client.Mayday{Text: "private"}, client.AddressCommandPost)
+		m.deliverAll()
+		m.clockSteps[sender.self] = -3 * time.Hour
+		m.eraseDisk(sender)
+		laterID := m.send(sender, "", client.Mayday{Position: getPositionEast(2000, 0)}, allHands)
+		m.deliverAll()
+		m.respond(post, id, client.ResponseAssigned, "h3")
+		m.respond(post, laterID, client.ResponseClosed, "")
+		m.deliverAll(sender) // in contact, the sender would send its position for the reopened mayday
+		card := listAssignments(m.nodes[3])[0].Briefing
+		require.Equal(m.t, post.listIncidents("status=open")[0].GetDestination(), cmp.Or(card.SenderPosition, card.Position))
+	})
 }
