@@ -174,3 +174,17 @@ func TestHandheldAtTheCellEdgeGetsABroadcastEntryInAUnicastAtOnce(t *testing.T) 
 	s.waitUntil(100*time.Millisecond, "the handheld has it", func() bool { return s.handhelds[edge.Index()].hasReceived(sent.ID) })
 	require.Equal(t, uint64(1), s.sumCounter("all_hands_deliveries"))
 }
+
+type weakCellBroadcaster struct{ lineBroadcaster }
+
+func (weakCellBroadcaster) IsAtCellEdge(mesh.NodeID) bool { return true }
+
+func TestCellOfWeakHandheldsGetsNoUnicasts(t *testing.T) {
+	s := newLine(t, 6, 18, 0)
+	for _, drone := range s.drones {
+		drone.broadcaster = weakCellBroadcaster{lineBroadcaster{swarm: s, self: drone.environment.Self, isReached: func(mesh.NodeID) bool { return true }}}
+	}
+	sent := s.publishEntry(1, PriorityMayday, 200, false)
+	s.waitUntil(100*time.Millisecond, "the handheld has it", func() bool { return s.handhelds[9].hasReceived(sent.ID) })
+	require.Zero(t, s.sumCounter("all_hands_deliveries"))
+}

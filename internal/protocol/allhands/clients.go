@@ -69,14 +69,17 @@ func (l *Log) pushToClients(e *entry, isBroadcast bool) {
 }
 
 // listWeakestClients returns the few clients at the cell's edge, which would often wait a second for the offer.
-// The radio repeats a unicast. See journal/urgent-tail.md.
+// The radio repeats a unicast. Where most clients are weak, as in ruins, all drones' unicasts would collide, so it returns none. See journal/urgent-tail.md.
 func (l *Log) listWeakestClients() (weakest []mesh.NodeID) {
-	const maxWeakCount = 8
+	const maxWeakCount, minWeakCellCount = 8, 2
 	var links []mesh.Link
 	for id := range l.clients.All() {
 		if link, isLinked := l.network.GetLink(id); isLinked && l.broadcaster.IsAtCellEdge(id) {
 			links = append(links, link)
 		}
+	}
+	if len(links) > minWeakCellCount && 2*len(links) > l.clients.Len() {
+		return nil
 	}
 	slices.SortStableFunc(links, func(a, b mesh.Link) int { return cmp.Compare(a.BytesPerSecond, b.BytesPerSecond) })
 	for _, link := range links[:min(len(links), maxWeakCount)] {
