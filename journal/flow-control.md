@@ -73,6 +73,8 @@ The ten overload trials of the test suite needed three corrections. With the fir
 
 ## What stands in the way
 
+[The deferral](congestion-deferral.md) has since ended the following collapse.
+
 **`wifi-overload.yaml` still collapses, and does not recover within 30 s** (seed 9401, 60 s). Before the surge, 99.4% of the jobs are on time and the messages keep up. In it, the windows close within 4 s, and 37 jobs a second
 are on time. But the jobs' copies alone collapse the 20 MHz mesh. 30 s later only 70% of the jobs are on time, about 60 messages arrive in a second, and urgent ones take over 15 s. New messages are then a small part of the mesh's datagrams:
 

@@ -56,6 +56,32 @@ At 1.5 the copies alone keep the signal high, and the messages get a third of wh
 Each drone released its batches only at its phase of a cycle of 200 or 300 ms, by its place on a Hilbert curve in a tile of 6 or 8 km. With RTS, 43 to 45% of the packets were still retried, against 46%, and the p99 was 5.5 to 7.7 s against 5.5 s.
 Without RTS it collapsed. The likely cause is that the longer links have only 9 to 12 dB over the noise, so the senders of the other tiles suffice to break them. The code was not kept.
 
+## Carrying the whole load
+
+500 messages a second need about 8 Mbit/s over all hops, the control traffic 2, and the second copies of 30 jobs 13 or more. The mesh cannot carry that, but the three access channels were only 23% busy. These are 15 s of `wifi-europe.yaml` on seed 9601, one run each, with [the deferral](congestion-deferral.md). Airtime is that of the mesh's data frames after 5 s.
+
+| Change | Airtime | Jobs on time | Delivered of 7,460 after 3 to 4 s more | Message p99 |
+|---|---|---|---|---|
+| 59d20f02, for 25 s | 4.0 | 92% | 38% | |
+| Copies on the mesh count its busy share 2.5 times | 3.0 | 91% | 6,054 | |
+| And only MCS 1 to 3, and a wider window for bulk | 2.5 | 90% | 6,430 | |
+| And access paths up to 1.5 km instead of 1.2 | 1.7 | 95% | 7,358 | |
+| The same with regions 8 km apart instead of 5 (not kept) | 1.6 | 96% | 7,212 | |
+| Paths up to 1.9 km, a factor of 1.5, and RTS from 1,000 bytes | 1.7 | 98.6% | 7,318 | |
+| And MCS 0 to 3 on the drones' access radios | 1.4 | 99.8% | 7,450 | 5.0 s |
+| Paths up to 2.3 km, and windows that double from 36% busy | 1.4 | 99.2% | 7,460 | 2.3 s |
+| The last without the factor and the mesh's rate mask | 1.8 | 95.5% | 7,458 | 3.9 s |
+
+With all rates allowed, 54% of the small frames between drones failed on access paths of 0.8 to 1.2 km. A hold of 250 ms instead of 400 added frames, and the windows closed.
+The flow control's factor on the busy share is now 1.5. It falls to 1 in a small swarm, which has no hidden senders and was kept congested by other networks' traffic.
+
+## Jobs in an overload
+
+Offered 300 jobs a second, the drones granted 100, and half of those timed out. The throttle's correction stayed near 3, because a drone measures too few jobs. The busy share is no better: it is 35% at the whole load and 55% in a collapse, and lower at the edge.
+What tells the two apart is that jobs wait at most drones. A drone advertises that in one bit, and keeps to an equal share of 28 jobs a second once its neighbors' bits or the busy share say so.
+With fixed intervals, all drones granted in waves 5.4 s apart, so the intervals are random.
+
 ## What stands in the way
 
-The channel delivers 9 to 10 Mbit/s, summed over all hops, in every variant that does not collapse. 500 messages a second need about 8, the control traffic 2, and the second copies of 30 jobs 13 or more, less what the access channels take.
+The mesh channel delivers 9 to 10 Mbit/s, summed over all hops, and the whole load is at the limit of it and the access paths together. For 30 s at f8e38daf's settings, seed 9701 has 99.1% of its jobs on time and a message p99 of 2.3 s.
+Seed 9702 has 96.0% and 4.8 s. Most of its refusals are jobs that are not on two drones after 1.6 s.
