@@ -20,6 +20,12 @@ because it travels in beacons and has no code of its own.
 A node reads every format that it has, whatever the mission's version. The bulletin therefore needs no common switching time, and lowering the version is as safe as raising it.
 That is why the bulletin has a revision: the first design only took the maximum, and one mistyped number would have stopped all scans for the rest of the mission.
 
+## Pinning the formats
+
+Recorded bytes cover the encoders that are functions of a struct. About 40 datagrams are encoded amid a protocol's state, where a recording would also pin timing, and would be recorded again at every change of a timer.
+A further test therefore lists from the source, with `go/types`, each function's reads and writes and each constant of a field. Its cost is that a rename must edit a line.
+In the half hour between a trial recording and the freeze, these tests caught two changes of formats by unrelated commits: a new flag in an offer, and a reordered load.
+
 ## What the audit of unknown input found
 
 | Input | Before | Now |
