@@ -1,6 +1,7 @@
-"""The field trials of the incidents that each handheld derives from the maydays."""
+"""The field trials of the incidents and tasks that each handheld derives from its mission log."""
 
 import functools
+import itertools
 import json
 import pathlib
 import random
@@ -10,11 +11,12 @@ from field_client import MAYDAY_TYPE, Exchange, replace_text_with_digest, run_co
 from field_handheld_trials import ARCHIVE_DELAY_S, DAMAGE_FUNCTIONS, PAGE_BYTES, list_store_files
 from field_loss_trials import link_all
 from field_random_trials import inject_faults, repeat_until_answered, send_messages
-from field_swarm import wait_until
+from field_swarm import ORIGIN, wait_until
 from field_trial import Trial
 from recording import start_thread
 
 BURST_S = 20
+ANSWERS = ("accepted", "on_scene", "done")
 REPAIR_LIMIT_S = 75  # two rounds of the mission log's repair
 
 
@@ -98,3 +100,60 @@ def run_damaged_incidents(trial: Trial) -> None:
                 swarm.kill_node(handheld)
     swarm.set_links(None)
     run_concurrently(lambda handheld: require_open_maydays(trial, handheld, maydays), victims)
+
+
+def call_api(trial: Trial, handheld: str, path: str, content: dict | None = None) -> Exchange:
+    """Repeats a request until handheld answers. A path that begins with a slash is one of the console."""
+    def send_request() -> Exchange:
+        return trial.client.call(Exchange("other", handheld, path), content and json.dumps(content).encode(), trial.swarm.get_token(handheld))
+
+    return repeat_until_answered(trial, path, send_request)
+
+
+def read_tasks(trial: Trial, handheld: str, path: str) -> dict[str, tuple[str, bool]]:
+    return {task["id"]: (task["state"], task.get("released", False)) for task in call_api(trial, handheld, path).body.get("tasks") or ()}
+
+
+def run_tasks(trial: Trial) -> None:
+    """A post assigns and releases sectors, and rescuers answer, under random faults. The post and a rescuer then lose their disks."""
+    swarm, _ = trial.start_swarm(5, 4, has_command_post=True)
+    *rescuers, post = swarm.handhelds
+    end_s, assignees, expected, released_ids = time.monotonic() + BURST_S, {}, {}, set()
+
+    def assign_sectors() -> None:
+        for index in itertools.takewhile(lambda _: time.monotonic() < end_s, itertools.count()):
+            west, south = ORIGIN[1] + index / 100, ORIGIN[0]
+            added = call_api(trial, post, "/v1/console/sectors", {"name": f"S{index}", "outline": [[west, south], [west + 0.005, south], [west, south + 0.005]]})
+            assignee = rescuers[index % len(rescuers)]
+            task = call_api(trial, post, "/v1/console/tasks", {"incident": added.body["ids"][0], "assignee": assignee}).body
+            assignees[task["id"]] = assignee
+            if index % 4 == 3:
+                released_ids.add(call_api(trial, post, f"/v1/console/tasks/{task['id']}", {"state": "released"}).body["id"])
+            time.sleep(0.4)
+
+    def answer_tasks(rescuer: str, generator: random.Random) -> None:
+        while time.monotonic() < end_s:
+            open_ids = [task_id for task_id, (_, is_released) in read_tasks(trial, rescuer, "tasks").items() if not is_released]
+            if open_ids and (answer := call_api(trial, rescuer, f"tasks/{generator.choice(open_ids)}", {"state": generator.choice(ANSWERS)})).status == 200:
+                expected[answer.body["id"]] = answer.body["state"]
+            time.sleep(0.2)
+
+    threads = [start_thread(assign_sectors), *(start_thread(answer_tasks, rescuer, random.Random(trial.generator.random())) for rescuer in rescuers)]
+    inject_faults(trial, end_s)
+    for thread in threads:
+        thread.join()
+    trial.require("setup", expected and released_ids, "no task was answered or released")
+
+    def require_tasks(handheld: str) -> None:
+        due = {task_id: (expected.get(task_id, "assigned"), task_id in released_ids) for task_id, assignee in assignees.items() if handheld in (post, assignee)}
+
+        def list_differences() -> set:
+            return set(due.items()) ^ set(read_tasks(trial, handheld, "/v1/console/tasks" if handheld == post else "tasks").items())
+
+        trial.require("tasks-converge", wait_until(lambda: not list_differences(), REPAIR_LIMIT_S), "%s differs in the tasks %s", handheld, list_differences())
+
+    for victim in (None, post, rescuers[0]):
+        if victim:
+            trial.replace_disk(victim, None)
+            swarm.start_node(victim)
+        run_concurrently(require_tasks, swarm.handhelds)

@@ -1,6 +1,6 @@
 package simulator
 
-// These tests reproduce kinds of failure that other systems have reported; docs/guarantees.md lists
+// These tests reproduce kinds of failure that other systems have reported; journal/evidence.md lists
 // them. "Acknowledged before stored" is TestCrashBetweenEveryTwoCustodySteps.
 
 import (
