@@ -21,8 +21,12 @@ import (
 	"github.com/vuhara/swarmnet/internal/ui/monitor"
 )
 
-// unfrozenRelease is the commit of the last release before the freeze. It has packet version 5.
-const unfrozenRelease = "f8f3d34d"
+const (
+	// unfrozenRelease is the commit of the last release before the freeze. It has packet version 5.
+	unfrozenRelease = "f8f3d34d"
+	// firstFrozenCommit is the oldest program with which every later one must exchange maydays and texts.
+	firstFrozenCommit = "a71f7750"
+)
 
 // buildCommit returns the path of the binary of commit. It skips t if the Git history lacks that commit.
 func buildCommit(t *testing.T, commit string) string {
@@ -215,6 +219,9 @@ func (m *mixedMission) requireLoadFinishes(index int, texts []string, inputsByJo
 func TestRollingUpgradeToALaterReleaseUnderLoad(t *testing.T) {
 	m := newMixedMission(t)
 	earlier, later := m.executable, buildLaterRelease(t)
+	if exec.CommandContext(t.Context(), "git", "cat-file", "-e", firstFrozenCommit).Run() == nil { // a shallow clone lacks it
+		earlier = buildCommit(t, firstFrozenCommit)
+	}
 	all := []string{"d0", "d1", "d2", "d3", "h0", "h1", "h2"}
 	m.createMission(earlier)
 	m.runNodes(earlier, all...)
