@@ -30,7 +30,7 @@ var commandGroups = []struct {
 	names []string
 }{
 	{"On a handheld:", []string{"submit", "withdraw", "send", "resend", "inbox", "status", "phone", "scan"}},
-	{"Operating a mission:", []string{"plan", "init", "members", "map", "export", "enroll", "move", "replace", "revoke", "publish", "backup", "restore", "drone", "handhelds", "radios"}},
+	{"Operating a mission:", []string{"plan", "init", "members", "map", "export", "enroll", "move", "replace", "revoke", "publish", "versions", "backup", "restore", "drone", "handhelds", "radios"}},
 	{"Testbed:", []string{"up", "bench", "check", "simulate", "trace"}},
 }
 
