@@ -25,10 +25,10 @@ The log stores one record for each step, as for searched ground, and derives a d
 ## Wrong guesses
 
 - The first version sent the assignee every later version of a marker. TAK relays an unchanged marker once a minute under a new version, which would have chimed "Your task has changed" every minute. The post now compares the content.
-- A sector that was enlarged in TAK after **Done** still read done. An answer now has the digest of the outline that it is about.
+- A sector that was enlarged in TAK after **Done** still read done. A review then found the same for a further mayday of a person whose assignee had answered **Done**. An answer now says which outline, marker or messages it is about.
 - Google Earth reads the first KML file of a KMZ archive, and so did the import. GDAL's first file only links to its layers, so the import found nothing. It now reads all of them.
 
 ## Checks
 
-600 random histories (seeds 100 to 699, before the first two corrections above) broke no rule for tasks. One, seed 282, failed the older check of an assignee's card for a mayday, and did not fail again in five repeats on a later commit.
+2,200 random histories (seeds 100 to 699 on a first version, and 1,000 to 2,599 on 1a0f3637) broke no rule for tasks. Seed 282 failed the older check of an assignee's position for a mayday, which is a [known issue](../docs/known-issues.md).
 On real processes, a task and its answer outlasted an absent team mate, stopped drones, a crash of the answering handheld and an empty disk at the post (`test/interop/field-map.js`).

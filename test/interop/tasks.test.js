@@ -162,6 +162,10 @@ test("an assignee answers a mayday, learns of a failed tap, and the shift report
   await expectText(getRow(post, "teams", "h15"), "On scene");
   await expectText(post.locator("#pinned"), "On scene · Assigned to h15");
   await waitUntil("the answer is confirmed", async () => !await rescuer.getByText("No command post has confirmed").count());
+  await pressButton(getTaskCard(rescuer, "Assigned to you"), "Done");
+  await expectText(getRow(post, "teams", "h15"), "Done");
+  await swarm.sendMayday("h5", ["command-post"], { text: "A second slide" });
+  for (const scope of [getRow(post, "teams", "h15"), getTaskCard(rescuer, "Assigned to you")]) await expectText(scope, "Done before the latest change");
 
   const [download] = await Promise.all([post.waitForEvent("download"), pressButton(post, "Shift report")]);
   const report = await post.context().newPage();

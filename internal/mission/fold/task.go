@@ -28,6 +28,30 @@ const (
 // ProgressStates lists an assignee's answers in their usual order.
 var ProgressStates = []TaskState{TaskAccepted, TaskOnScene, TaskDone}
 
+// TaskBasis identifies the work of a task at one time.
+type TaskBasis struct {
+	// MarkerDigest covers a sector's outline, or another marker's position and remarks.
+	MarkerDigest string `json:"marker_digest,omitempty"`
+	// These are those of any other incident.
+	MessageIDs     []string `json:"message_ids,omitempty"`
+	DetectionCount int      `json:"detection_count,omitempty"`
+}
+
+// NewMarkerBasis returns the basis of a marker or a sector.
+func NewMarkerBasis(marker *client.Marker) TaskBasis {
+	work := fmt.Append(nil, marker.Outline)
+	if marker.Outline == nil {
+		work = fmt.Append(nil, *cmp.Or(marker.Position, &client.Position{}), marker.Remarks)
+	}
+	return TaskBasis{MarkerDigest: fmt.Sprintf("%.8x", sha256.Sum256(work))}
+}
+
+// exceeds reports whether b has work that earlier lacks. A further sighting of the same people is none.
+func (b TaskBasis) exceeds(earlier TaskBasis) bool {
+	hasFurtherMessage := slices.ContainsFunc(b.MessageIDs, func(id string) bool { return !slices.Contains(earlier.MessageIDs, id) })
+	return b.MarkerDigest != earlier.MarkerDigest || hasFurtherMessage && (b.DetectionCount == 0 || b.DetectionCount > earlier.DetectionCount)
+}
+
 // TaskChange is the body of an event.KindTask.
 type TaskChange struct {
 	// TaskID is the message ID of the step TaskAssigned, which itself has none, or of an Action that has an assignee.
@@ -39,8 +63,8 @@ type TaskChange struct {
 	Assignee        string `json:"assignee,omitempty"`
 	AssigneeAddress string `json:"assignee_address,omitempty"`
 	Text            string `json:"text,omitempty"`
-	// OutlineDigest identifies the outline of the sector that an answer is about.
-	OutlineDigest string `json:"outline_digest,omitempty"`
+	// Basis is what the author of an answer knew of the task's subject.
+	Basis TaskBasis `json:"basis,omitzero"`
 	// Marker is a copy of the assigned marker or sector, which the assignee may not have.
 	Marker *client.Marker `json:"marker,omitempty"`
 }
@@ -66,32 +90,26 @@ type Task struct {
 	Marker *client.Marker `json:"marker,omitempty"`
 	// State is TaskAssigned or one of ProgressStates. A release keeps it.
 	State TaskState `json:"state"`
-	// IsOutdated is set if the sector was reported done with another outline than it has now.
+	// IsOutdated is set if the task was reported done before an edit of its marker, a further mayday or a further person.
 	IsOutdated bool `json:"outdated,omitempty"`
 	// IsReleased is final. A task also ends while its marker is deleted.
 	IsReleased bool `json:"released,omitempty"`
 	// Steps holds the assignment, the answers with the deciding one last, and then any release.
 	Steps []TaskStep `json:"steps"`
 	// ActionIDs holds the IDs that an answer may name, of which it should name the last.
-	ActionIDs []string `json:"-"`
+	ActionIDs []string  `json:"-"`
+	Basis     TaskBasis `json:"-"`
 }
 
 // IsOpen reports whether the assignee still has the task, which may be done.
 func (t *Task) IsOpen() bool { return !t.IsReleased && (t.Marker == nil || !t.Marker.Deleted) }
 
-// DigestOutline returns the TaskChange.OutlineDigest of marker, which may be nil.
-func DigestOutline(marker *client.Marker) string {
-	if marker == nil || marker.Outline == nil {
-		return ""
-	}
-	return fmt.Sprintf("%.8x", sha256.Sum256(fmt.Append(nil, marker.Outline)))
-}
-
-// CompareOutline sets IsOutdated for the present version of the task's marker.
-func (t *Task) CompareOutline(marker *client.Marker) {
+// SetBasis sets Basis and IsOutdated.
+func (t *Task) SetBasis(basis TaskBasis) {
+	t.Basis = basis
 	for _, step := range t.Steps {
 		if step.State != TaskReleased {
-			t.IsOutdated = step.State == TaskDone && !marker.Deleted && step.OutlineDigest != DigestOutline(marker)
+			t.IsOutdated = step.State == TaskDone && basis.exceeds(step.Basis)
 		}
 	}
 }
@@ -155,7 +173,9 @@ func FoldMarkerTask(steps []TaskStep) *Task {
 			task.IsReleased, task.Steps = true, append(task.Steps, step)
 		}
 	}
-	task.CompareOutline(task.Marker)
+	if !task.Marker.Deleted {
+		task.SetBasis(NewMarkerBasis(task.Marker))
+	}
 	if task.Title = cmp.Or(task.Marker.Name, "Marker"); task.Marker.Outline != nil {
 		task.Kind, task.Title = KindSector, "Sector "+task.Marker.Name
 	}
@@ -179,5 +199,6 @@ func FoldIncidentTask(record *Incident, listSteps func(taskID string) []TaskStep
 		task.ActionIDs, steps = append(task.ActionIDs, action.MessageID), append(steps, listSteps(action.MessageID)...)
 	}
 	task.addAnswers(steps)
+	task.SetBasis(TaskBasis{MessageIDs: record.MessageIDs, DetectionCount: record.DetectionCount})
 	return task
 }

@@ -32,7 +32,7 @@ func (l *Log) ListWork(ctx context.Context) (tasks []*fold.Task, sectors []*fold
 	}
 	for _, task := range tasks {
 		if marker := markers[task.IncidentID]; marker != nil {
-			task.CompareOutline(marker)
+			task.SetBasis(fold.NewMarkerBasis(marker))
 		}
 	}
 	return tasks, sectors, err

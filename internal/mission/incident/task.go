@@ -251,7 +251,7 @@ func (l *Log) AnswerTask(ctx context.Context, person *roster.Contact, id string,
 	case !isRelease && !task.IsOpen():
 		return nil, fmt.Errorf("%w: the task has ended", ErrChanged)
 	}
-	change := fold.TaskChange{TaskID: getLast(task.ActionIDs), State: answer.State, Sequence: task.GetNextSequence(), Operator: answer.Operator, OutlineDigest: fold.DigestOutline(task.Marker)}
+	change := fold.TaskChange{TaskID: getLast(task.ActionIDs), State: answer.State, Sequence: task.GetNextSequence(), Operator: answer.Operator, Basis: task.Basis}
 	if _, err := l.sendTaskChange(ctx, cmp.Or(person, &roster.Contact{}).Phone, task.AssigneeAddress, change); err != nil {
 		return nil, err
 	}

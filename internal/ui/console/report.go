@@ -76,7 +76,7 @@ func formatTaskState(task *fold.Task) string {
 		state = "not accepted"
 	}
 	if task.IsOutdated {
-		state += " before its outline changed"
+		state += " before the latest change"
 	}
 	if !task.IsOpen() {
 		state += ", released"

@@ -2,6 +2,7 @@ package console
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -115,6 +116,59 @@ func TestAnswerToAMaydayOutlastsAWordOfThePostAndNotAnotherAssignee(t *testing.T
 		require.NotContains(m.t, report, "<b>")
 		require.NotContains(m.t, post.callEndpoint(http.MethodGet, "report.html?hours=0", "").Body.String(), "Wait")
 	})
+}
+
+func TestFurtherMaydayOrPersonOrAMovedCasualtyIsNotDone(t *testing.T) {
+	sendReport := func(m *mission, jobID string, personCount int) string {
+		report := newReport(jobID, getPositionEast(0, 5))
+		for index := 1; index < personCount; index++ {
+			report.People, report.DetectionCount = append(report.People, client.Person{Confidence: 0.9, Position: getPositionEast(float64(2*index), 5)}), index+1
+		}
+		return m.send(m.nodes[3], "", report)
+	}
+	for name, c := range map[string]struct {
+		send       func(m *mission, round int) (id string)
+		isOutdated bool
+	}{
+		"mayday": {func(m *mission, _ int) string {
+			return m.send(m.nodes[3], "", client.Mayday{}, client.AddressCommandPost)
+		}, true},
+		"person":      {func(m *mission, round int) string { return sendReport(m, fmt.Sprint(round), round+1) }, true},
+		"same person": {func(m *mission, round int) string { return sendReport(m, fmt.Sprint(round), 1) }, false},
+		"casualty": {func(m *mission, round int) string {
+			m.send(m.nodes[3], "", client.Marker{UID: "c", Position: getPositionEast(float64(100*round), 0)}, client.AddressCommandPost)
+			return "marker-c"
+		}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runMission(t, func(m *mission) {
+				post, assignee := m.nodes[firstPost], m.nodes[1]
+				m.moveRescuer(1, "other")
+				id := c.send(m, 0)
+				m.deliverAll()
+				if name == "casualty" {
+					postJSON[any](post, "tasks", incident.TaskRequest{Incident: id, Assignee: "h1"}, http.StatusOK)
+				} else {
+					m.respond(post, id, client.ResponseAssigned, "h1")
+				}
+				requireDone := func(isOutdated bool) {
+					m.deliverAll()
+					for _, tasks := range [][]*fold.Task{listTasks(post, nil), listTasks(assignee, new(""))} {
+						require.Len(m.t, tasks, 1)
+						require.Equal(m.t, []any{fold.TaskDone, isOutdated}, []any{tasks[0].State, tasks[0].IsOutdated})
+					}
+				}
+				for round := 1; round <= 2; round++ {
+					m.deliverAll()
+					_, err := assignee.log.AnswerTask(m.t.Context(), getPerson(assignee, new("")), listTasks(assignee, new(""))[0].ID, incident.TaskAnswer{State: fold.TaskDone})
+					require.NoError(m.t, err)
+					requireDone(false)
+					c.send(m, round)
+					requireDone(c.isOutdated)
+				}
+			})
+		})
+	}
 }
 
 func TestRepeatedMarkerSendsNoUpdateAndAnotherOutlineIsNotDone(t *testing.T) {

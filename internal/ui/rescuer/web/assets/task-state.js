@@ -23,7 +23,7 @@ export const getDecidingStep = ({ steps }) => steps.filter((step) => step.state 
 /** @param {Task} task @returns {Label} */
 export function describeTask(task) {
   const { style, text } = TASK_STATES[task.state];
-  if (task.outdated) return { style: "waiting", text: "Done before its outline changed" };
+  if (task.outdated) return { style: "waiting", text: "Done before the latest change" };
   if (isTaskOpen(task)) return { style, text };
   return task.state === "done" ? { style, text } : { style: "problem", text: task.released ? "Released, not done" : "Its marker is deleted" };
 }
