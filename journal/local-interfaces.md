@@ -67,3 +67,22 @@ walk that numbers each node, and a lookup of the field for the message, had to s
 
 `testbed/live/inprocess` stays. Its users need real HTTP, the real detector, and hooks that stall a disk or the loop. The launcher's
 processes have no such hooks, and the simulator has neither real time nor images. The simulator does now run the service layer.
+
+## Special cases that the manual leaves out
+
+They still hold, but a user has nothing to do about them.
+
+| Case | Behavior |
+|---|---|
+| The name of a batch | Its directory, the time and a random code. With `--idempotency-key` it has no time, and the code derives from the key and the files' contents. Withdrawing a later batch ends the findings of all its images |
+| `submit` without `--parallel` | It adds jobs until one takes 0.4 s, or twice as long as the fastest |
+| `--watch` repeats a partial scan of a video | It uses the telemetry file that the scan began with, of which it keeps a copy beside the profile. It also tries again when the video is copied again |
+| `--watch` scans a video again | A withdrawn sighting is reported again only if its frame also shows somebody new. One in another frame is new unless it is within 0.5 m of a withdrawn one |
+| The server's certificate | It is valid for 400 days around the handheld's date. A date before December 2025 counts as unset, and gives January 2027 to March 2029 |
+| A new person takes a used callsign after a lost disk | The phone keeps its token, and it and the owner get an urgent notice. A message that is older than the disk also reveals the reuse. Until then, the new person can read a message for the former one that was sent after the disk's first start, or whose holder or handheld has restarted since |
+| A message names a phone that is not paired | It waits even in a full inbox. If it also goes to a group with that handheld, the sender gets the notice, but it does not wait |
+| Phones of different teams share a callsign | A handheld that knows of two, also from their messages, requires `PHONE@HANDHELD` |
+| A drone's camera | It has no person, so its reports and the responses to them need no acknowledgement |
+| A withdrawal's message is lost, or every command post is revoked before it has a report | The handheld sends the withdrawal again. The report is `blocked` until there is a post |
+| Previews | A job with a deadline gets none at once on a saturated processor. Other jobs get one after 2 s of idleness. Pictures come from the file while it is among the latest 32 MiB; later, those of a quantized upload can have 128 gray levels |
+| A report from format 1 or 2 | It always has its pictures inline |
