@@ -176,6 +176,8 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Power and other settings of the access radios](access-power.md)
 - [Where the access channels' airtime goes](access-airtime.md)
 - [Grants by the drone, and admission on a shared channel](upload-grants.md)
+- [Access links in ruins](ruins.md)
+- [A crowd of 400 under a few drones](crowds.md)
 - [Few frames for each job](few-frames-per-job.md)
 - [Second copies on a crowded channel](copy-slots.md)
 - [The standby that overhears](overhearing.md)

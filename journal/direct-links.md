@@ -31,3 +31,11 @@ A carrier is not a holder. Counting it as a copy would have weakened `stored`, s
 ## Trials
 
 One fault trial in ten has handhelds behind relays, which crash, and episodes without any drone. 250 such trials on each radio model, from seed 750009, had no failure.
+
+## Meeting sooner on Wi-Fi
+
+A team that lost all drones searched for 7 s before it went to the meeting channel. It now goes after 2.5 s if its link was strong and it has heard no drone since, and meets after 3.8 to 4.1 s instead of about 9 s.
+The first version also applied that to a gateway. It then left the meeting channel before the handhelds behind it had finished their sweep, and they met after 18 s instead of 7.
+
+A gateway on a channel with radar detection is still not found. The other handheld may not send there, so only the gateway can act, and nothing tells it when.
+A visit to the meeting channel would make it deaf for about 0.8 s, and find a searching handheld there one time in five. One visit in 30 s would thus cost a third of all handhelds 3% of their time, and take minutes to succeed.

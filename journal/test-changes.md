@@ -74,7 +74,7 @@ The same model compared the tests with commit 52a536b7.
 | `simulator.TestLightLoadFinishesOnEachWiFiProfile` | It keeps every assertion on a run without overhearing, and gains a default run |
 | `link.TestHoldFollowsTheContention` | As strict, for a longest hold of 300 ms instead of 60 ms |
 | `link`: two tests of the third radio became `TestLinkSelectsItsRadioBySignalAndBusyShares` | As strict, for the new rule |
-| `transfer`: the test of a grant's backoff | Its bound follows the window, which is three times as wide |
+| `transfer`: the test of a grant's backoff | As strict. Its bound is 80 ms, as at 52a536b7; only its expression changed, from 4 windows of 20 ms to 20 surveys of 4 ms |
 | `transfer`: the tests of slots and of `ExtraBackoff` | Both mechanisms are gone. `job.TestThrottleSpacesTheGrants` covers the second one's successor |
 | `job.TestDronesOfDifferentBuildsAreNotCompared`, `samplevideo.FailNextDecoder` | Only the setup changed |
 
