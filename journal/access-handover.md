@@ -71,3 +71,10 @@ With one link, a handheld depends on its drone's disk and mesh. It now leaves on
 
 The signal threshold and the handhelds' broadcast beacons are gone on these radios. There is one new datagram type, the notice before a handover, and the solicitation has gained a broadcast form.
 Package `access` has about 1,100 lines and 30 duration constants, and its connection to `link` and `route` about 410 lines.
+
+## Rules that the manual leaves to the code
+
+- After a start, the first scan ends at a drone with 16 dB, less 2.5 dB for each further channel. A handheld is ready once it knows no much stronger drone, or after 8 s.
+- A drone that is no longer advertised causes no handover, since it may have failed. Without positions, a measured signal is remembered for 20 s.
+- After a restart a handheld names no previous anchor, so the new one takes it from its directory. Bulk data is not parked, because a transfer repairs its own losses. `Network.IsHandingOver` tells the protocols that a missing link is no lack of coverage.
+- A drone's target SNR rises by 0.6 dB for each percent beyond 6 of the time in which it sends. A solicitation raises its power for 0.7 s, and a beacon on a channel with radar detection for 16 ms.

@@ -50,4 +50,5 @@ After the crash of a crowd's drone, its handhelds had a link again in 1.2 s, and
 | Distance | After a minute the nearest drones have flown to 1 km, where an upload gets 9 Mbit/s, and those beyond 1.5 km get 4. The crowd needs 28 Mbit/s. A drone that stays above it would remove this |
 | Changes of channel | Two drones can choose the same channel from the same outdated table, and then stay for 10 s. One admitted job in 7,500 missed its deadline, on a drone that changed its channel |
 
-`wifi-incompressible.yaml` is not limited by access. Its drones wait for an upload or a backoff under 5% of the time. Two thirds of its refusals are the throttle's, because it needs 26 MB/s of copies where `wifi.yaml` needs 17.
+At its whole load, `wifi-incompressible.yaml` is limited by the copies. Its worst drones wait for an upload or a backoff under 5% of the time. Two thirds of its refusals are the throttle's, because it needs 26 MB/s of copies where `wifi.yaml` needs 17.
+At 65 jobs a second the copies fit, and 98.3% were on time (405b8294, seed 9602, 20 s). The rest were uploads of 400 KB over 10 to 14 dB or beside another upload, and the jobs behind them.

@@ -39,3 +39,23 @@ The first version also applied that to a gateway. It then left the meeting chann
 
 A gateway on a channel with radar detection is still not found. The other handheld may not send there, so only the gateway can act, and nothing tells it when.
 A visit to the meeting channel would make it deaf for about 0.8 s, and find a searching handheld there one time in five. One visit in 30 s would thus cost a third of all handhelds 3% of their time, and take minutes to succeed.
+
+## The runs of `basement.yaml` up to 59d20f02
+
+100 handhelds in one place open under 400 links instead of 4,950.
+
+| Run | Seed | Mayday at the post, p99, ms | Messages while the fleet is down: count | p50, ms | p99, ms | Slowest, ms |
+|---|---|---|---|---|---|---|
+| Simulator | 7201 | 43 | 3,942 | 45 | 393 | 1,072 |
+| | 7202 | 34 | 3,857 | 45 | 270 | 1,321 |
+| | 7203 | 35 | 4,024 | 45 | 350 | 850 |
+| Real processes on one busy Intel Xeon host with 32 cores | 7401 | 112 | 4,002 | 39 | 372 | 856 |
+| | 7402 | 37 | 3,685 | 38 | 374 | 988 |
+| | 7403 | 31 | 3,980 | 38 | 243 | 853 |
+
+```sh
+go test ./internal/testbed/simulator -run XXX -bench Basement -benchtime 1x    # messages within four hops
+swarmnet bench scenarios/basement.yaml --seed 7401                             # the table counts messages within one group
+```
+
+With the Wi-Fi profile `three_radio` (seed 7301), the p99 of a mayday at the post is 1.1 s, but the last handhelds get it only after 36 s. In 30 s of `wifi.yaml`, 2,500 handhelds send under 40 calls and open about ten links. In 15 s of `peak.yaml` with `radio.direct`, they send 15 calls and relay about 430 datagrams.

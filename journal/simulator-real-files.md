@@ -47,3 +47,5 @@ A real handheld is also slower than this host, in `bench` as well.
 
 That run also found an error of the testbed: a scan with a known footprint sends its searched ground to the post, and the checker took each such message for one that was never submitted.
 The history now leaves out the handhelds' internal messages.
+
+The simulator charges 25 ns for each pixel and 7 ns for each byte of a prepared file, and 32 ns more for each pixel of a quantized upload. The host computes each distinct scan once, but every job pays its full bytes and time.

@@ -77,3 +77,15 @@ GOGC=400 go build -pgo=off -ldflags='-s -w' -o simulate cmd/swarmnet/{main,simul
 
 The same throwaway node changed channels, overheard, sent on the third radio and met a radar under `simulate` and `bench`. Both gave 3 radar notices on access radios and 4 on third radios,
 and overheard 15,796 and 14,561 packets.
+
+## Three full-size runs up to 59d20f02
+
+These figures include the warm-up. They are from a Xeon virtual machine with 32 cores, on which other programs kept every core busy.
+
+| `swarmnet simulate` | Processor time | Wall time | Peak memory |
+|---|---|---|---|
+| `peak --duration 20s --set drain_s=1 --workers 16` | 227 s | 38 s | 3.1 GiB |
+| `scenarios/wifi.yaml --duration 10s --set drain_s=1 --workers 16` | 186 s | 59 s | 1.5 GiB |
+| `large --duration 20s --set drain_s=3 --workers 12` (1,000 drones) | 1,817 s | 229 s | 15.2 GiB |
+
+A swarm of 20 drones or more is divided into shards of three drones or of up to 50 handhelds. They run each tick of 2 ms in parallel, and then the Wi-Fi channels do.

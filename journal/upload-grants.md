@@ -35,6 +35,7 @@ The first throttle fell quickly only on idle radios. After a fault on a busy cha
 - **A start waits before it is planned.** My first version planned at once and queued only the stream. A job that never got its turn had then already cost the mesh an offer and a lease.
 - **Grants are cumulative counts of chunks.** A flag for "pause" would be undone by a reordered status.
 - **Waits have the weight 1.5, not 4.4.** The old weight covered the wait for the radio, which has ended when the job is planned. It refused 77 of 714 jobs whose drones were mostly idle.
+- **Details of the rules.** An upload yields by 8 times its airtime. Above 40% busy the backoff passes slower, by the cube of the idle share. A copy is late 400 ms plus three airtimes after its upload, and an upload after 500 ms plus 2.5 ms for each KB. The plan uses the rate of the last 4 s of uploads. A handheld asks about an overdue job every 0.5 s, and only the holder until that is silent.
 
 ## Wrong guesses
 
