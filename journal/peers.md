@@ -130,3 +130,44 @@ directly to the drone with the best signal, and changes when another is 3 dB str
 | Both job transports | A drone skips a job that cannot meet its deadline | A handheld submits again after 1.5 s |
 
 `bench` postpones its load while a node is not ready, by 2.2 s on seed 13, so the peers may meet the same trace that much earlier.
+
+## On the Wi-Fi model
+
+The goal was five times the peers' job rate on the same air, at 25 drones. The peers got what a careful installer would give them: 11 access channels by drone ID, RTS, 80 MHz between drones, and the third radio for their copies.
+A handheld reads its nearest drone from the trace, and pays only the 250 ms of a change of channel. Neither system had messages; JetStream on this air was not tried.
+
+The settings for links that never interfere made a straw man, so they were tuned again, with 400 KB and seed 9801, for 20 s. Each row is on top of the one before.
+
+| Settings | Jobs/s | On time |
+|---|---|---|
+| The defaults, with hellos each second | 10; 16; 20 | 100%; 34%; 19% |
+| A job is repeated after 3 s and a copy after 1.5 s; pacing at 60 Mbit/s | 16 | 97.6% |
+| A timeout of at least 200 ms, and copies to the two strongest neighbors | 16; 22 | 99.4%; 50% |
+| Copies to the strongest neighbor only | 22 | 98.1% |
+| Drones 3 dB below their limit instead of 6 | 26 | 66% |
+| Instead of that: pacing at 200 Mbit/s; Reno and 9 dB | 26 | 57%; 62% |
+
+CUBIC was not tried, because the host allows only Reno and BBR in a network namespace.
+
+These are the shares on time with seeds 9801, 9802 and 9803, for 30 s. The emulator's lag was 3 to 12 ms.
+
+| Input | System | Jobs/s | On time, % |
+|---|---|---|---|
+| 400 KB | TCP | 18 | 99.5, 99.2, 99.1 |
+| | | 21 | 97.1, 99.0 |
+| | swarmnet | 18 | 100, 99.4, 99.3 |
+| | | 21 | 99.4, 99.2, 99.5 |
+| | swarmnet at 429d709d | 25 | 97.7, 98.1, 99.1 |
+| | swarmnet, earlier | 35 | 92.2 |
+| The nine files | TCP | 3 | 100, 98.9, 98.9 |
+| | | 5 | 99.4, 98.6, 98.0 |
+| | | 6 | 98.5, 98.8, 96.1 |
+| | | 9; 12 | 99.7, 93.1, 92.0; 69.7 |
+| | swarmnet | 85 | 99.96, 100, 100 |
+| | swarmnet at 429d709d | 90 | 98.8, 100, 100 |
+| 107 KB | TCP | 45; 60 | 99.4, 99.1, 99.2; 95.4 |
+
+The peers got generated inputs of the nine sizes through `--set jobs.size_kb=…`, with a `compute_factor` of 2.27, or 0.27 for 107 KB, so that a mean job takes 0.2 s.
+swarmnet's rows with the files are `simulate scenarios/wifi-small.yaml --duration 30s --job-rate 85 --set 'messages.phases=[]' --set 'messages.maydays=[]'`.
+
+**The goal holds only with the coder.** For equal bytes, swarmnet carries 1.2 to 1.9 times as much. At 400 KB it refuses a job that is not on two drones after 1.6 s, while TCP has the whole 3 s, and a p99 of 2 to 2.8 s against 1.5 s.

@@ -60,7 +60,7 @@ The wrong guess was that the choice of drone was the main loss. The channels at 
 
 | Limit | Measurement |
 |---|---|
-| The drones' short frames | Without maydays, which cause about a fifth of all frames, 94.6% are on time. IDLEROW |
+| The drones' short frames, many of which answer other uploads | Without maydays, which cause about a fifth of all frames, 94.6% are on time. At 8 jobs and 133 messages a second, 98.9% are (30 s) |
 | Refused uploads keep sending | The link layer cannot take back a closed stream's packets, and repeats them. At 50 jobs a second the radios gave up 7,100 uploaded packets a second, which were all sent again. That deepens each overload |
 | Urgent messages | Their p99 is set by the few recipients below 3 dB, and was 9.5 s before and 15 s after. With about 150 urgent messages in a run, that is one or two of them |
 
