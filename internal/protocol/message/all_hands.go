@@ -89,14 +89,18 @@ func (s *sender) publishMessage(m *outgoing) {
 func (s *sender) followPredecessors(m *outgoing) {
 	if !m.isAllHands() {
 		m.earlierInLog = s.logTails[m.lane]
-		for _, l := range m.links {
-			if earlier := m.findLogPredecessor(l.recipient); earlier != nil && l.recipient != s.Self.ID {
-				s.log.DeliverIfDeferred(allhands.ID(earlier.id), l.recipient, m.Urgent)
-			}
-		}
 	}
 	for _, earlier := range m.appendLogPredecessors(nil) {
 		earlier.followers = append(earlier.followers, m)
+	}
+}
+
+// deliverLogPredecessors is called with each submission of the direct message m, so the flow window limits these deliveries too.
+func (s *sender) deliverLogPredecessors(m *outgoing) {
+	for _, l := range m.links {
+		if earlier := m.findLogPredecessor(l.recipient); earlier != nil && l.recipient != s.Self.ID {
+			s.log.DeliverIfDeferred(allhands.ID(earlier.id), l.recipient, m.isUrgent)
+		}
 	}
 }
 

@@ -198,6 +198,7 @@ func (s *sender) submitMessage(m *outgoing) bool {
 		return false
 	}
 	s.Counters["message_submissions"]++
+	s.deliverLogPredecessors(m)
 	s.setSubmissionState(m, submissionInFlight)
 	if m.queue == &s.uplink.ordinary {
 		s.uplink.inFlightCount++
