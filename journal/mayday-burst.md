@@ -28,6 +28,7 @@ The fifth row changed four things at once, and their separate gains were not mea
 - That one seed was enough. The third row held on seed 8101, and collapsed on 8102.
 - That the reserve for the posts could be added to a path's load. That load also has the waits of the links, so the ordinary messages stayed near 270 a second on an idle mesh. The reserve is now added to the busy share alone.
 - That a recipient's request for the mayday, which a later message waits for, would be the cause of late receipts. Sending it unasked saves a round trip and a packet type, but takes 0.9 instead of 0.3 to 0.6 MB/s, and the ordinary messages were no faster.
+  It also bypassed the flow window, and grew to 3,800 hops a second. Sent with each submission, it takes up to 1,400 (seed 8111).
 
 ## The 20 MHz mesh
 
@@ -47,7 +48,7 @@ Below 100 drones the budget now grows, up to 20 KB/s. A trial with nine such fau
 
 ## What stands in the way
 
-- The last mayday reaches all hands after about 40 s, and ordinary messages are late until then. Only smaller entries or faster broadcasts would change that. Of an entry's 610 bytes, about 130 are two signatures, and the wave adds a third.
+- The last mayday reaches all hands after about 40 s, and ordinary messages are late until then: at 200 jobs a second, they fall from 3,300 to about 750 a second, because the reserve lasts as long as the waves. Only smaller entries or faster broadcasts would change that. Of an entry's 610 bytes, about 130 are two signatures, and the wave adds a third.
 - A deferred mayday has its third copy only after its wave. The post has it by then.
 - The receipts of 500 maydays take over a minute to reach all drones, within the log's budget.
 

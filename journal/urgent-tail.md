@@ -35,3 +35,8 @@ Each was in a corner of the area, at about −85 dBm, where it decoded two of fi
 | **Below 2.75 MB/s, at most eight** | 0 | 553 ms | 99 |
 
 The last row also has other changes to the 20 MHz mesh. Its slowest mayday went to a handheld that had been without a drone, 16 ms after its new link came up.
+
+## A mayday that the access radio loses
+
+In one run of [the burst](mayday-burst.md) (seed 8111), two of 507 maydays stayed in their handheld's link for 2.0 and 3.4 s. The link worked, but it repeated only the last segment of the lane, at a timeout that doubles.
+A handheld now repeats its first two urgent segments every 120 ms. A drone does not, because the post's link carries 50 maydays a second. The same seed then had no mayday over 714 ms. Its timing differs, so a test of the link shows the gain instead.

@@ -17,6 +17,8 @@ const (
 	maxBackoffCount                    = 4
 	// uploadTailInterval is about the time in which a radio uses all attempts of one packet.
 	uploadTailInterval = 60 * time.Millisecond
+	// A handheld repeats up to maxUrgentRepeatCount segments of urgent messages in each urgentRepeatInterval.
+	urgentRepeatInterval, maxUrgentRepeatCount = 120 * time.Millisecond, 2
 	// A link is stalled once burstStallCount probes are unanswered. On the mesh, the further ones are broadcasts: a
 	// radio would repeat a unicast eight times, and take the failures for a reason to lower its rate. On a radio that the node
 	// configures all are: a broadcast is louder than the frames of a wide channel, and no reservation of a narrow one refuses it.
@@ -41,7 +43,7 @@ type laneState struct {
 	last                   *segment
 	// restartTime is that of the latest acknowledged or repeated segment, from which the timeout runs at the earliest.
 	restartTime      time.Duration
-	tailTime         time.Duration // from when repeatUploadTail may repeat again
+	tailTime         time.Duration // from when repeatUploadTail or repeatUrgentMessages may repeat again
 	backoffCount     int
 	unrequestedBytes int // since the latest request of an immediate acknowledgement
 }
@@ -159,6 +161,9 @@ func (b *burstTransport) runTimers() time.Duration {
 		if index == laneBulk && b.local.self.IsHandheld() {
 			dueTime = min(dueTime, b.repeatUploadTail(l))
 		}
+		if index <= laneFast && b.local.self.IsHandheld() {
+			dueTime = min(dueTime, b.repeatUrgentMessages(index))
+		}
 		startTime, timeout := max(l.ackDueTime, l.restartTime), b.getLaneTimeout(index)
 		switch timeoutTime := startTime + timeout<<l.backoffCount; {
 		case now < timeoutTime:
@@ -192,6 +197,30 @@ func (b *burstTransport) repeatUploadTail(l *laneState) time.Duration {
 	b.local.countEvent("link_tail_retransmissions")
 	l.tailTime, l.last.ackDelay = now+uploadTailInterval+b.getSaturationWait(saturationTimeout), 0
 	b.sendContent(l.last)
+	return l.tailTime
+}
+
+// repeatUrgentMessages repeats the first unacknowledged urgent messages in a handheld's lane selected, and returns when it is next due.
+// The handheld has no other route, and the lane's timeout, which doubles, kept a mayday for up to 3 s. See journal/urgent-tail.md.
+func (b *burstTransport) repeatUrgentMessages(selected lane) time.Duration {
+	now, l, interval := b.local.now, &b.session.sender.lanes[selected], urgentRepeatInterval+b.getSaturationWait(saturationTimeout)
+	var urgent []*segment
+	for _, sent := range b.session.sender.window {
+		if sent.lane == selected && sent.isUrgent() && !sent.isLost && len(urgent) < maxUrgentRepeatCount {
+			urgent = append(urgent, sent)
+		}
+	}
+	if len(urgent) == 0 {
+		return mesh.Never
+	}
+	if dueTime := max(urgent[0].sentTime+interval, l.tailTime); now < dueTime {
+		return dueTime
+	}
+	for _, sent := range urgent {
+		b.local.countEvent("link_urgent_retransmissions")
+		b.sendContent(sent)
+	}
+	l.tailTime = now + interval
 	return l.tailTime
 }
 

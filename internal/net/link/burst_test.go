@@ -197,3 +197,23 @@ func TestAcknowledgementIsDeferredOnlyIfAllUrgentDatagramsOfAFullChannelAllowIt(
 		assert.InDelta(t, c.delay+5*millisecond, delay, float64(15*millisecond), "%+v", c)
 	}
 }
+
+func TestHandheldRepeatsALostUrgentMessageSoonAlthoughItsLanesWereSlow(t *testing.T) {
+	const sizeBytes, lostCount = 600, 3
+	f, _ := newContendedFixture(t, 0)
+	sender, receiver, sentCount := f.getNode(h(0)), f.getNode(d(0)), 0
+	sender.interfaces[InterfaceAccess].delays[laneVoice].addSample(300*millisecond, 1)
+	f.filter = func(id mesh.NodeID, packet radio.Packet) bool {
+		if id != d(0) || len(packet.Data) < sizeBytes {
+			return true
+		}
+		sentCount++
+		return sentCount > lostCount
+	}
+	sender.hasInput = true
+	f.runTick()
+	require.True(t, sender.SendRedundantly(sender.GetNeighbor(d(0)), mesh.ClassUrgent, nil, make([]byte, sizeBytes)))
+	f.runUntil((lostCount+1)*urgentRepeatInterval, func() bool { return len(receiver.received) == 1 })
+	f.run(time.Second)
+	assert.Equal(t, lostCount+1, sentCount)
+}
