@@ -10,8 +10,10 @@ import (
 )
 
 const (
-	// tolerance is the error that the estimate of the capacity may have, and maxHoleShare the part of the area that may lack coverage.
-	tolerance, maxHoleShare = 0.2, 0.01
+	// The estimate has been up to safeHeadroom times the simulator's capacity, and rarely less than hopelessHeadroom times that.
+	safeHeadroom, hopelessHeadroom = 1.5, 0.7
+	// maxHoleShare is the part of the area that may lack coverage.
+	maxHoleShare = 0.01
 	// A later choice of channels or stations must carry minGain times the load of an earlier, more ordinary one.
 	minGain = 1.05
 	// The model lets no two radios of a drone disturb each other, so a choice that has two in one band counts with sharedBandFactor.
@@ -66,9 +68,9 @@ func (d *deployment) hasCoverage() bool {
 	return d.hasReliableMesh && d.holeShare <= maxHoleShare && d.network.CountDronesInReach(d.commandPost) > 0
 }
 
-// isSufficient reports whether the load fits even if the estimate is too high by the tolerance. d may be nil.
+// isSufficient reports whether the load fits even if the estimate is too high. d may be nil.
 func (d *deployment) isSufficient() bool {
-	return d != nil && d.hasCoverage() && d.estimate.Headroom >= 1+tolerance
+	return d != nil && d.hasCoverage() && d.estimate.Headroom >= safeHeadroom
 }
 
 // isBetter prefers a reliable mesh, then coverage, and then capacity.
@@ -122,6 +124,14 @@ func (m *mission) deployDrones(count int) *deployment {
 	})
 }
 
+// isWorthItsDrones reports whether d improves on a smaller fleet: in coverage, or else in capacity by the root of their ratio.
+func (d *deployment) isWorthItsDrones(smaller *deployment) bool {
+	if !smaller.hasCoverage() {
+		return d.hasCoverage() || smaller.holeShare > maxHoleShare && d.holeShare < smaller.holeShare
+	}
+	return d.hasCoverage() && d.estimate.Headroom > smaller.estimate.Headroom*math.Sqrt(float64(len(d.network.Stations))/float64(len(smaller.network.Stations)))
+}
+
 // findSmallestFleet returns a sufficient deployment with one drone more than an insufficient one, or else the best that it has tried, or nil.
 func (m *mission) findSmallestFleet() (best *deployment) {
 	best = m.deployDrones(minProposedCount)
@@ -132,7 +142,7 @@ func (m *mission) findSmallestFleet() (best *deployment) {
 		if d == nil {
 			break
 		}
-		if d.isSufficient() || d.isBetter(best) || !best.hasCoverage() && d.holeShare <= best.holeShare {
+		if d.isSufficient() || d.isWorthItsDrones(best) {
 			best = d
 		}
 	}

@@ -115,7 +115,7 @@ func (s station) GetLoadClass() string {
 	switch share := float64(s.LoadPercent) / 100; {
 	case share > 1:
 		return "over"
-	case share > 1/(1+tolerance):
+	case share > 1/safeHeadroom:
 		return "near"
 	}
 	return "under"

@@ -143,6 +143,15 @@ func TestCommandPostBeyondTheAreaNeedsADroneInReach(t *testing.T) {
 	assert.Contains(t, fmt.Sprint(p.ListProblems()), "The command post has no drone in reach")
 }
 
+func TestSeparatePartsNeedACorridorAndNotMoreDrones(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "area.json")
+	require.NoError(t, os.WriteFile(path, []byte(`{"type": "MultiPolygon", "coordinates": [
+		[[[10, 40], [10.005, 40], [10.005, 40.005], [10, 40.005]]], [[[10.2, 40], [10.205, 40], [10.205, 40.005], [10.2, 40.005]]]]}`), 0o600))
+	p := requirePlan(t, map[string]string{"area": "{file: " + path + "}", "fleet": "{flight_minutes: 60}"})
+	assert.Contains(t, fmt.Sprint(p.ListProblems()), "add a corridor")
+	assert.Less(t, len(p.network.Stations), 10)
+}
+
 func TestDroneServesALimitedNumberOfHandhelds(t *testing.T) {
 	p := requirePlan(t, map[string]string{"load": "{rescuers: 2000, jobs_per_s: 0, messages_per_s: 1}"})
 	assert.Equal(t, DoesNotFit, p.GetVerdict())

@@ -17,7 +17,7 @@ import (
 // Verdict says whether a plan carries its load.
 type Verdict int
 
-// The verdicts. With AtLimit, the load is within the estimate's tolerance of the capacity.
+// The verdicts. With AtLimit, the load is within the estimate's error of the capacity.
 const (
 	Fits Verdict = iota
 	AtLimit
@@ -39,7 +39,7 @@ type Fact struct{ Subject, Text string }
 // GetVerdict also counts holes, an unreliable mesh and stations that no aircraft can hold against the load.
 func (p *Plan) GetVerdict() Verdict {
 	switch {
-	case !p.hasCoverage() || len(p.listUnreachableStations()) > 0 || p.estimate.Headroom < 1-tolerance:
+	case !p.hasCoverage() || len(p.listUnreachableStations()) > 0 || p.estimate.Headroom < hopelessHeadroom:
 		return DoesNotFit
 	case p.isSufficient():
 		return Fits
@@ -77,11 +77,13 @@ func (p *Plan) ListProblems() (problems []string) {
 	if !p.hasReliableMesh {
 		addProblem("The stations are too far apart. Some have no good path to the others, or only one, which a blockage or a lost drone cuts.")
 	}
-	if p.estimate.Headroom < 1+tolerance {
-		addProblem("The swarm carries about %.0f%% of the load. The estimate may be off by %.0f%%; simulate the scenario to check it.", 100*p.estimate.Headroom, 100*tolerance)
+	if p.estimate.Headroom < safeHeadroom {
+		addProblem("The swarm carries about %.0f%% of the load. The estimate can be too high, so a load fits only from %.0f%%. Simulate the scenario to check it.", 100*p.estimate.Headroom, 100*safeHeadroom)
 	}
 	if p.sufficientCount > 0 {
 		addProblem("With %d drones in the air, the coverage and the capacity suffice.", p.sufficientCount)
+	} else if !p.hasReliableMesh {
+		addProblem("No fleet of up to %d drones was found to suffice. Stations are only above the area: if it has separate parts, add a corridor between them.", maxDroneCount)
 	} else if !p.isSufficient() {
 		addProblem("No fleet of up to %d drones was found to suffice. Reduce the load or the area, or use more radios or cores.", maxDroneCount)
 	}

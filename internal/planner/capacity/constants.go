@@ -1,28 +1,34 @@
 package capacity
 
-// The fitted constants. After a change to the protocol, refit the first three with tools/plan-check; see journal/planning.md.
+// The fitted constants. After a change to the protocol, refit the three limits with tools/plan-check; see journal/planning.md.
 const (
 	// The mean demand that each resource sustains.
-	processorLimit = 0.9
-	accessLimit    = 0.68
-	meshLimit      = 0.58
+	processorLimit = 1.2
+	accessLimit    = 0.96
+	meshLimit      = 0.57
+	// The processors sustain half as much with jobs of processorHalvingS, which leave less of the deadline for a queue.
+	processorHalvingS = 1.1
+	// processorExponent weights the busier drones, whose handhelds do not leave for a queue of scans.
+	processorExponent = 2.5
 	// The mesh sustains half as much with meshHalvingCount drones, for their beacons and the delays of long paths.
-	meshHalvingCount = 160
+	meshHalvingCount = 135
 	// narrowMeshFactor applies to the rate of a mesh of 20 MHz, whose frames need RTS and are short.
-	narrowMeshFactor = 0.5
+	narrowMeshFactor = 0.54
 	// thirdRadioGain applies to a third radio beside a wide mesh, because copies and messages then wait in separate queues.
-	thirdRadioGain = 1.55
+	thirdRadioGain = 1.5
 
 	// A link's goodput, with its collisions and retries, is the rate of an SNR that is lower by these factors.
-	accessMargin = 13
-	meshMargin   = 5.3
+	accessMargin = 12
+	meshMargin   = 5.5
 	// Below the slowest rate, the goodput falls with this power of the SNR.
 	weakLinkExponent = 1.33
 	// otherCellWeight applies to another cell's airtime, whose frames collide and do not take turns.
-	otherCellWeight = 2.1
+	otherCellWeight = 3.5
 	// A message takes accessMessageS besides its bytes, and meshMessageBytes for each hop, with its receipts.
-	accessMessageS   = 0.00046
-	meshMessageBytes = 1700
+	accessMessageS   = 0.00035
+	meshMessageBytes = 950
+	// accessPathFactor applies to the rate of a link between two drones on their access channel.
+	accessPathFactor = 1.3
 	// A drone overhears half of an upload whose signal is overhearingMargin weaker there than at the uploader's drone.
 	overhearingMargin = 3.5
 )
@@ -37,8 +43,8 @@ const (
 	accessMessageBytes = 600
 	// A drone works with its neighborCount nearest, which as standbys do standbyShare of its scans.
 	neighborCount, standbyShare = 3, 0.55
-	// Beside a mesh of 20 MHz, two drones within accessPathM also use accessPathShare of their common access channel.
-	accessPathM, accessPathShare = 1200, 0.5
+	// accessPathM is the longest fast link between two drones on their common access channel, beside a mesh of 20 MHz.
+	accessPathM = 1200
 	// The shares of the recipients of messages. The others are in the sender's team.
 	nearbyShare, nearbyDistanceM    = 0.2, 600
 	anywhereShare, commandPostShare = 0.25, 0.1

@@ -118,7 +118,7 @@ func (e *estimator) getCopyTime(user User, server int) (leastS float64, isOnAcce
 			ratio := overhearingMargin * e.getUplinkSNR(user, standby) / min(e.getUplinkSNR(user, server), fullRateSNR)
 			missedBytes /= 1 + ratio*ratio
 			if hasAccessPath = len(e.mesh.Numbers) == 1 && e.third == nil && distanceM < accessPathM; hasAccessPath {
-				bytesPerS += accessPathShare * getBytesPerS(channel, e.getSNR(channel, drone, drone, distanceM)/meshMargin)
+				bytesPerS += accessPathFactor * getBytesPerS(channel, e.getSNR(channel, drone, drone, distanceM)/meshMargin)
 			}
 		}
 		if missedBytes/bytesPerS < leastS {
@@ -166,10 +166,11 @@ func (e *estimator) addCell(index int) {
 	}
 }
 
-// summarizeDemands compares the mean demands with the limits. A mean predicts better than the worst drone, because
+// summarizeDemands compares the mean demands with the limits. For airtime, a plain mean predicts better than the worst drone, because
 // handhelds and drones leave a busy channel.
 func (e *estimator) summarizeDemands() (estimate Estimate) {
-	limits := [resourceCount]float64{processorLimit, accessLimit, meshLimit / (1 + float64(len(e.cells))/meshHalvingCount)}
+	limits := [resourceCount]float64{processorLimit / (1 + e.load.WorkS/processorHalvingS), accessLimit, meshLimit / (1 + float64(len(e.cells))/meshHalvingCount)}
+	exponents := [resourceCount]float64{processorExponent, 1, 1}
 	getWeight := func(c cell) float64 {
 		return divideOrZero(c.jobsPerS, e.load.JobsPerS) + divideOrZero(c.messagesPerS, e.load.MessagesPerS)
 	}
@@ -180,9 +181,12 @@ func (e *estimator) summarizeDemands() (estimate Estimate) {
 	for _, c := range e.cells {
 		for resource, limit := range limits {
 			c.demands[resource] /= limit
-			estimate.MeanUsages[resource] += c.demands[resource] * divideOrZero(getWeight(c), totalWeight)
+			estimate.MeanUsages[resource] += math.Pow(c.demands[resource], exponents[resource]) * divideOrZero(getWeight(c), totalWeight)
 		}
 		estimate.Usages = append(estimate.Usages, slices.Max(c.demands[:]))
+	}
+	for resource, exponent := range exponents {
+		estimate.MeanUsages[resource] = math.Pow(estimate.MeanUsages[resource], 1/exponent)
 	}
 	highest := slices.Max(estimate.MeanUsages[:])
 	estimate.Headroom, estimate.Limit = divideOrZero(1, highest), Resource(slices.Index(estimate.MeanUsages[:], highest))
