@@ -57,7 +57,7 @@ The two channels together carry about 210 Mbit/s.
 
 - **Rate control parks links at 20 MHz.** After a few failures its estimates of the wide rates stay low, and only every 17th frame tries one. A frame at 20 MHz is four times as loud on the primary channel.
   Weighted so, such frames were 39% of the third channel's interference and half of the mesh's. MCS 0 in the mask halved their amount. As a diagnosis, I forbade them in a scratch copy of the model:
-  14,000 datagrams and 400 copies a second then had a p99 of 2.5 s instead of 8.9. nl80211's rate mask cannot exclude a width. Untried: detect such a link by its transmit time, and send it a hundred tiny frames.
+  14,000 datagrams and 400 copies a second then had a p99 of 2.5 s instead of 8.9. nl80211's rate mask cannot exclude a width. [Further masks and faster sampling](long-copies.md#what-did-not) did not help.
 - **Blockages** cost about a quarter of the capacity. At 9,000 datagrams a second on one channel, the p99 was 4.5 s with them and 1.9 s without, and that of urgent datagrams 0.5 to 1.4 s against 0.08 s.
   A frame for a blocked link also occupies its queue for eight attempts, about half a second in the middle of the area.
 - **Small urgent frames.** With ideal nodes, 1,200 a second raised the third channel's airtime by 23%.
