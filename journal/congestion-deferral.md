@@ -39,6 +39,7 @@ Repairs, urgent messages, and third copies for an absent recipient are not defer
 | Smaller idle windows, an old backlog yields, no hedges, and deferred comparisons | 2.9; 0.9 | 28; 20.4 | 7.5 s |
 
 The scenario offers 20.5 jobs a second from 33 s on. In the run of the row with dfcbdb0f, all 88,468 messages arrived, with a p99 of 109 s.
+The last row's design on a new seed, 9701, has 19.5, 27.4 and 18.9 jobs a second on time before, in and after the surge, which is 98.7% and 98.5% outside it. All 88,507 messages arrive, with a p99 of 125 s, and urgent ones have 3.7 s.
 
 ## The window after a collapse
 
@@ -72,5 +73,5 @@ The ferry was loaded in its second contact, delivered in its second contact on t
 
 ## What stands in the way
 
-**Urgent messages have a p99 of about 7 s in the surge, against a target of 2 s.** In its first second, 150 idle drones each grant an upload and open their windows, and the mesh has 4 frames on the air for 5 s.
+**Urgent messages have a p99 of 3.7 to 7.5 s, against a target of 2 s.** In its first second, 150 idle drones each grant an upload and open their windows, and the mesh has 4 frames on the air for 5 s.
 No signal crosses the swarm sooner. Half of the late urgent messages are from those seconds. The others meet the 2.7 to 3 frames that 28 jobs and 200 messages a second leave.

@@ -53,7 +53,7 @@ At 240 jobs and 4,000 messages a second for 20 s (seed 9401), the first window d
 | The round trip of the recipient's links above its minimum; equal credit | 3,900 to 4,600. The drones with the most senders kept the whole backlog | About 11 s; 0.16 s |
 | **The same, proportional, and more credit for older messages** | 4,040 to 4,940 | 5.5 s; 0.16 s |
 
-The sender then stopped pushing the predecessors of an urgent message that its drone pushes anyway, which had been 6% of the deliveries. [The manual](../docs/messages.md#measurements) has later figures of three seeds.
+The sender then stopped pushing the predecessors of an urgent message that its drone pushes anyway, which had been 6% of the deliveries. [Later figures](#further-measurements-at-59d20f02) cover three seeds.
 A step to 20,000 messages a second for 3 s still halves the post's rate for 7 s, because the windows open before the first credit returns. It then takes 5,300 a second.
 
 ## Processors and narrow radios
@@ -135,3 +135,15 @@ The last is better for jobs, but a healthy mesh at 100 jobs and 1,667 messages a
 
 With the window closed, `wifi-overload.yaml` still sent 2,607 announcements and 1,713 probes a second, because the retry budget allows 64 for each drone and 8 for each handheld. On a contended channel a drone now leaves the delay of one hop between
 unanswered retries, and a handheld three timeouts. An answer returns that time. I did not measure this by itself.
+
+## Further measurements, at 59d20f02
+
+Five senders of 48 KB messages give one recipient 75 to 78% of its link's nominal rate on seed 1, whether they offer 0.8 or 2 times that rate.
+On `relaunch.yaml`, seeds 7601 to 7603, 99.78 to 100% of the jobs are on time, and 99% of the urgent messages arrive within 2.6 s of the return. `hot-post.yaml` has a p99 of 1.6 to 3.5 s on seeds 7701 to 7703.
+
+The next run offers 20 times the normal message load to ten drones with 8 Mbit/s access radios. On seeds 1 to 6, urgent messages have a p99 of 0.4 to 0.9 s, all messages one of 15 to 18 s, and 85 to 93% of the jobs are on time.
+
+```sh
+swarmnet simulate small-host --seed 1 --duration 8s --job-rate 8 --message-rate 6660 \
+    --set radio.handheld.rate_mbit=8 --set radio.handheld.range_m=2000
+```

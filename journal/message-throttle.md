@@ -113,7 +113,7 @@ I did not build a pause after which a sender releases its whole window. It would
 | **10%, falling in the same way** | 96% of the jobs were on time in that flood, and the busy command post was still not throttled |
 
 The age tells the two loads apart: a busy sender's messages are fresh, and those of a flood have waited. A backlog is late at either share.
-The command of that flood was not recorded. [A later run](../docs/messages.md#measurements), which gives its command, has fewer jobs on time.
+The command of that flood was not recorded. [A later run](flow-control.md#further-measurements-at-59d20f02), which gives its command, has fewer jobs on time.
 
 ### Releasing the senders
 

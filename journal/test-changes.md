@@ -69,8 +69,8 @@ The same model compared the tests with commit 52a536b7.
 
 | Change | Verdict |
 |---|---|
-| `message`: the tests of the pacer and the throttle became `flow_window_test.go` and `admission_test.go` | The same behaviors are asserted. **Two rates are lower.** While jobs are shed, a slow mesh no longer leaves large messages 50 a second. A backlog keeps 3% of a congested radio instead of 5%, and headers now count |
-| `message.TestWindowGrowsGraduallyAfterALag` | It allows 20 s instead of 12 s, because a backlog is now released more slowly |
+| `message`: the tests of the pacer and the throttle became `flow_window_test.go` and `admission_test.go` | The same behaviors are asserted. **One rate is lower.** A backlog keeps 3% of a congested radio instead of 5%, and headers now count; [5% fails an overload trial](congestion-deferral.md#three-guarantees-that-the-window-had-weakened). f8e38daf restored the 50 a second of large messages on a slow mesh |
+| `message.TestWindowGrowsGraduallyAfterALag` | It allows 20 s instead of 12 s, because a backlog was released more slowly. f8e38daf restored the 12 s |
 | `simulator.TestLightLoadFinishesOnEachWiFiProfile` | It keeps every assertion on a run without overhearing, and gains a default run |
 | `link.TestHoldFollowsTheContention` | As strict, for a longest hold of 300 ms instead of 60 ms |
 | `link`: two tests of the third radio became `TestLinkSelectsItsRadioBySignalAndBusyShares` | As strict, for the new rule |
