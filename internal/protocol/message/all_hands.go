@@ -58,6 +58,12 @@ func (m *outgoing) countUndelivered() (count int) {
 	return count
 }
 
+// isHeldInBurst reports that the predecessors of m stay ordinary, except those to the posts. In a mass mayday, the backlogs of all
+// senders would otherwise pass the flow control at once. The log takes m without them, and a recipient repeats a blocked mayday itself.
+func (s *sender) isHeldInBurst(m *outgoing) bool {
+	return m.isAllHands() && s.network.IsInBroadcastBurst()
+}
+
 // publishMessage gives the all-hands message m to the log. It precedes addLink.
 func (s *sender) publishMessage(m *outgoing) {
 	m.deliveredThrough = wire.NewBitmap(len(m.recipients))
@@ -70,8 +76,7 @@ func (s *sender) publishMessage(m *outgoing) {
 			continue
 		}
 		m.directPredecessors = append(m.directPredecessors, tail)
-		// In a burst, these transmissions and their urgent receipts would take three times the airtime of those to the posts.
-		isEscalated := m.Urgent && (s.needsLink(m, index) || !s.network.IsInBroadcastBurst())
+		isEscalated := m.Urgent && (s.needsLink(m, index) || !s.isHeldInBurst(m))
 		for earlier := tail; isEscalated && earlier != nil && !earlier.isUrgent; earlier = earlier.previous {
 			earlier.escalateFor(m.isMayday() && s.needsLink(m, index) || earlier.message.custodian != 0) // its drone does not learn of m
 		}

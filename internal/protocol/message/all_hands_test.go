@@ -257,3 +257,29 @@ func TestUrgentMessageOnASharedChannelDoesNotWaitForTheLostSubmissionOfItsPredec
 	s.Run(100 * time.Millisecond)
 	require.Equal(t, []string{"earlier", "urgent"}, s.readBodies(1))
 }
+
+func TestMaydayInABurstLeavesItsBacklogOrdinaryAndIsRepeatedByItsRecipient(t *testing.T) {
+	s, urgentCount := newContendedSwarm(t, 1, 2, 2), 0
+	s.IsInBroadcastBurst = true
+	s.Filter = func(datagram harness.Datagram) bool {
+		if datagram.Origin.ID != mesh.HandheldID(0) || datagram.Protocol != mesh.ProtocolMessage {
+			return true
+		}
+		if datagram.Class == mesh.ClassUrgent {
+			urgentCount++
+		}
+		return false
+	}
+	bodies, _ := s.sendNumbered(0, 1, 2*initialSenderCredit)
+	s.Run(time.Second)
+	urgentCount = 0
+	mayday := buildRequest("mayday")
+	mayday.Urgent, mayday.BuildRepeatBody = true, func(ID) []byte { return []byte("repeat") }
+	s.sendRequest(0, mayday)
+	s.Run(localRepeatDelay + 2*time.Second)
+	require.Zero(t, urgentCount)
+	require.EqualValues(t, 1, s.handhelds[1].Environment.Counters["message_local_repeats"])
+	s.Filter, s.IsInBroadcastBurst = nil, false
+	s.waitUntilIdle()
+	require.Subset(t, s.readBodies(1), append(bodies, "mayday"))
+}

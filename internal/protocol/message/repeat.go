@@ -106,7 +106,7 @@ func (m *outgoing) isRepeatOf(original *outgoing) bool {
 
 // isStalled reports whether m waits for a predecessor despite coverage, or its submissions get no answer.
 func (s *sender) isStalled(m *outgoing) bool {
-	return s.hasCoverage() && (len(m.listPredecessors()) > 0 || m.timeoutCount > 1)
+	return s.hasCoverage() && (len(m.listPredecessors()) > 0 && !s.isHeldInBurst(m) || m.timeoutCount > 1)
 }
 
 // repeatIfRefused is called while the mayday m is open, from when its present recipients have sent their receipts.

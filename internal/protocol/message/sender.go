@@ -109,7 +109,7 @@ func (s *sender) startMessage(m *outgoing) {
 		m.repeatTimer.Fire = func() { s.repeatIfRefused(m) }
 		s.timers.ScheduleAfter(&m.repeatTimer, lateRepeatDelay)
 	}
-	if m.Urgent {
+	if m.Urgent && !s.isHeldInBurst(m) {
 		s.escalatePredecessors(m)
 	}
 	s.advanceSubmission(m)
