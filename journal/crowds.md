@@ -39,6 +39,7 @@ After the crash of a crowd's drone, its handhelds had a link again in 1.2 s, and
 |---|---|
 | No rate limit for overhearing in the crowd, with faster rate masks | 75% against 76% |
 | Late uploads do not raise the throttle | 76% against 73%, with other changes; within the noise |
+| The cost of a copy's distance is divided by the weight; by the weight less 1 (seed 9602, 42 s, with the events) | All jobs: 95.7%; 93.6%, against 94.4%. Two so similar rules differ by more than either gains, so one seed cannot decide it |
 | A cheaper upload airtime in the choice of a rate for overhearing: 1.5 instead of 6 | `wifi-incompressible.yaml` 91.6% against 88.6% |
 | That weight as the inverse square of the free share, about 2 | `wifi.yaml` at its whole load 94.4% against 96.2%, although 47% were overheard instead of 41% |
 
@@ -47,6 +48,7 @@ After the crash of a crowd's drone, its handhelds had a link again in 1.2 s, and
 | Limit | Measurement |
 |---|---|
 | The link storm | In the 12 s after it, the throttle refuses two thirds of the crowd's jobs and 12% of the others. At other times the others have about 99.6% |
+| Processors | Since [long copies cost more](long-copies.md), the crowd's jobs stay on three drones, whose queues reach 1.4 s. At 1c9bb228 (seed 9602, 42 s) 94.4% of all jobs were on time: 78.5% of the crowd's and 97.6% of the others. Before the storm, nearly all of the crowd's refusals came after the upload |
 | Distance | After a minute the nearest drones have flown to 1 km, where an upload gets 9 Mbit/s, and those beyond 1.5 km get 4. The crowd needs 28 Mbit/s. A drone that stays above it would remove this |
 | Changes of channel | Two drones can choose the same channel from the same outdated table, and then stay for 10 s. One admitted job in 7,500 missed its deadline, on a drone that changed its channel |
 
