@@ -157,6 +157,7 @@ These are the shares on time with seeds 9801, 9802 and 9803, for 30 s. The emula
 | | | 21 | 97.1, 99.0 |
 | | swarmnet | 18 | 100, 99.4, 99.3 |
 | | | 21 | 99.4, 99.2, 99.5 |
+| | swarmnet on real processes | 21 | 99.4 |
 | | swarmnet at 429d709d | 25 | 97.7, 98.1, 99.1 |
 | | swarmnet, earlier | 35 | 92.2 |
 | The nine files | TCP | 3 | 100, 98.9, 98.9 |

@@ -49,3 +49,12 @@ That run also found an error of the testbed: a scan with a known footprint sends
 The history now leaves out the handhelds' internal messages.
 
 The simulator charges 25 ns for each pixel and 7 ns for each byte of a prepared file, and 32 ns more for each pixel of a quantized upload. The host computes each distinct scan once, but every job pays its full bytes and time.
+
+## The nine reference files
+
+| File | Source on GitHub: repository, commit and path | Licence |
+|---|---|---|
+| `dji-h20t-rjpeg.jpg`, `dji-xt2-flir-rjpeg.jpg` | SanNianYiSi/thermal_parser, b83e5ec: `images/DJI_H20T.jpg`, `images/DJI_XT2.jpg` | MIT |
+| `dji-m30t-dji_0013_r.jpg`, `dji-m3t-dji_0002_r.jpg`, `dji-m4t-dji_0002_r.jpg`, `dji-xts-dji_0002_r.jpg` | The same, b513647: `images/M30T/DJI_0013_R.JPG`, `images/M3T/DJI_0002_R.JPG`, `images/M4T/DJI_0002_R.JPG`, `images/XTS/DJI_0002_R.jpg` | MIT |
+| `dji-xtr-flir-rjpeg.jpg` | Nervengift/read_thermal.py, 0589c58: `examples/zenmuse_xtr.jpg` | CC0 1.0 |
+| `flir-duo-pro-r-16bit.tiff`, `flir-duo-pro-r-frame.fff` | LJMUAstroecology/flirpy, f0ba88e: `examples/example_radiometric.tiff`, `test/test_data/frame_000000.fff` | MIT |
