@@ -102,7 +102,7 @@ var mutations = []mutation{
 	{"late-message-listed", messageTests, []edit{{"protocol/message/receiver.go", "return FlagLate", `return ""`}}},
 	{"lineage-ignored", messageTests, []edit{{"protocol/message/inbox_order.go", "run.lineage == latest.run.lineage ||", "true ||"}}},
 	{"early-message-never-listed", messageTests, []edit{{"protocol/message/receiver.go", "if delivery.Flag == FlagEarly {", "if false {"}}},
-	{"mark-of-early-message-trusted", messageTests, []edit{{"protocol/message/early.go", " || r.inbox.early.Has(current.sealedPredecessor) ||", " ||"}}},
+	{"mark-of-early-message-trusted", messageTests, []edit{{"protocol/message/early.go", " || r.inbox.early.Has(current.sealedPredecessor)", ""}}},
 	{"witnessed-run-ignored", messageTests, []edit{{"protocol/message/endpoint.go", "e.port.RaiseRun(shown)", "_ = shown"}}},
 	{"receipt-with-duplicate-key", messageTests, []edit{{"protocol/message/receiver.go", "isDuplicated && ", "isDuplicated && false && "}}},
 	{"unknown-cursor-trusted", messageTests, []edit{{"protocol/message/inbox_cursor.go", "after == 0 || b.isIssued(after)", "after <= b.lastCursor"}}},
