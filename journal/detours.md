@@ -32,3 +32,8 @@ What remains of the tail is the 0.3 to 0.8 s in which a loaded link decides that
 | Messages delivered after 3 s of drain | 100%, 99.7% | 95%, 88% |
 
 The copies appear where the channel is already congested, and overload it. [A later version](urgent-tail.md) works.
+
+## Two drones with different lists
+
+A change of timing made the test of the long detour fail. Five seconds after the start of an idle ring, one drone lacked a list that its neighbor had, since an ordinary list waits up to 2 s on each idle hop.
+Each routed the datagram through the other, until the limit of detours dropped it. A drone that gets a datagram back from the neighbor that it would choose again now counts that link as blocked.

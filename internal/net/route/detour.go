@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
@@ -102,6 +103,18 @@ func (g *linkGraph) findDetour(target mesh.NodeID, blocked blockedLinks) hop {
 		}
 		blocked[count] = newBlockedLink(uint16(g.routes.self), path.firstHop)
 	}
+}
+
+// avoidReturn returns detour, unless that leads to the neighbor that has just returned the datagram of trace. The two drones' lists
+// then differ, which can last for seconds, so the link to that neighbor counts as blocked too.
+func (g *linkGraph) avoidReturn(detour hop, target mesh.NodeID, trace []mesh.NodeID) hop {
+	self, blocked := g.routes.self, detour.blocked
+	count := len(blocked.getLinks())
+	if detour.next == nil || count == maxBlockedCount || !slices.Equal(trace[max(0, len(trace)-3):], []mesh.NodeID{self, detour.next.id, self}) {
+		return detour
+	}
+	blocked[count] = newBlockedLink(uint16(self), uint16(detour.next.id))
+	return cmp.Or(g.findDetour(target, blocked), detour)
 }
 
 // findUsable returns the neighbor id if its link is up and answers, and otherwise nil.

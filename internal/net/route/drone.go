@@ -180,7 +180,7 @@ func (d *droneRole) getReturnCost() float64 {
 func (d *droneRole) findRelay(q *query, maxCost float64, now time.Duration) (best hop) {
 	target, exitCost, preferred := d.findTarget(q)
 	if d.neighbors.isShared && preferred == nil && target != d.routes.self && d.routes.isReachable(target) {
-		detour := d.updater.findDetour(target, q.blocked)
+		detour := d.updater.avoidReturn(d.updater.findDetour(target, q.blocked), target, q.trace)
 		if detour.remaining += toDistance(exitCost); detour.next != nil && (math.IsInf(maxCost, 1) || d.updater.findUsable(q.destination) == nil) {
 			return detour
 		}
