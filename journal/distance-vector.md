@@ -94,3 +94,20 @@ modelled processor time on drones.
 A handheld still filters every link that it hears, and only predicts lazily. All beacon handling is 5% of the profile of
 `dense.yaml`, and placement needs the weaker links to spread a crowd. The flood limits remain beside the retry budget: they
 police first transmissions, and a busy node must not stop relaying an all-hands message.
+
+## Figures of each scenario
+
+[The manual](../docs/routing.md#measurements) has the method. Means of seeds 21 to 23 at 150 drones, in virtual time, as of release f086509; the last two rows are seed 21:
+
+| Scenario | Loss (worst seed) | p50, p99 (ms) | Relays per datagram | Control per drone (KB/s) |
+|---|---|---|---|---|
+| `open`: the reference area | 0.00% (0.01%) | 21, 89 | 3.8 | 4.0 |
+| `storm`: 60% of links flip | 0.08% (0.14%) | 21, 179 | 3.6 | 5.0 |
+| `narrow`: a 48 km valley | 0.06% (0.08%) | 25, 191 | 8.4 | 4.2 |
+| `partition`: split for 10 s | 0.19% (0.24%) | 16, 87 | 3.5 | 4.2 |
+| `ridge`: a 9 km obstacle appears | 1.47% (2.37%) | 21, 107 | 4.8 | 4.3 |
+| `sparse`: 110 drones that keep splitting | 0.63% (1.24%) | 19, 91 | 3.4 | 4.2 |
+| `open` with no GPS | 0.01% | 20, 88 | 3.6 | 3.7 |
+| `scenarios/large.yaml`: 1,000 drones, the first 4 s | 0.11% | 14, 196 | 7.3 | 15.1 |
+
+Control traffic took at most 2.3% of any link in any second, in both directions together. [The directory's page](../docs/directory.md#measurements) has later figures.

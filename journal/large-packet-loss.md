@@ -30,3 +30,5 @@ A drone whose only neighbor has a slow disk refuses some jobs as `overloaded`, b
 (seeds 7411 to 7413), and the second run broke P5. In the simulator, the slow disk alone gives that seed 99.0%, and the radio alone 100%. I inferred the cause from that, and did not trace the refusals.
 
 A link that loses 70% of all its packets in one direction still falls to its minimum rate. Pieces do not help there, and the link stops splitting.
+
+As documented at 59d20f02, `swarmnet simulate scenarios/gray.yaml` had 99.94, 99.80 and 99.96% of its jobs on time, with a p99 of 518 to 553 ms (seeds 7111 to 7113).

@@ -98,3 +98,28 @@ message latency of 14 ms. The first burst into the 2 Mbit/s link still causes on
 
 One full packet costs 2.8 µs for both ends and the radio model together (`BenchmarkBulkPacket`, before parity), without
 allocation.
+
+## Figures and failing seeds at 59d20f02
+
+These are in virtual time, from `go test -v ./internal/net/link`; `-seed N` selects another seed.
+
+| Case | Result |
+|---|---|
+| 400 KB at 20 Mbit/s and 2, 10 and 25% loss, without parity | 182, 208 and 262 ms, of which 174, 190 and 228 are airtime |
+| 5 s of upload at 20 Mbit/s and 35 to 60% loss in only its direction | 68 to 95% of the capacity in 31 of 32 runs, and 37% in one |
+| A break on a link in use | Detected in about 70 ms, and within 100 |
+| 3 s or 20 round trips after a change, between 1 and 50 Mbit/s and 1 and 100 ms | Over 80% of the capacity |
+| Eight uploads into a radio of unknown rate | Over 80% of the capacity |
+| Urgent datagrams while six senders flood a 2 Mbit/s radio | 14 ms at the median, and 176 ms at worst |
+
+The tests meet their limits on the default seed. On some of the seeds 6001 to 6200, a test misses its limit.
+
+| Case | Failing seeds | Worst result | Its seed |
+|---|---|---|---|
+| Twelve uploads start at once on one channel, with a radio that gives no channel survey | 7 | An uploading device's messages wait 0.8 s at the median instead of under 60 ms | 6084 |
+| A change to a delay of 100 ms | 3 | The link carries 77% of its capacity | 6151 |
+| A rise in delay under eight uploads | 2 | The radio's estimate falls to 54% of its capacity for a moment | 6026 |
+| An upload one second after the neighbor has paused | 4 | It takes 254 ms instead of under 222 | 6165 |
+| Two minutes of traffic between eight nodes at 25% loss | 3 | One false break | 6070 |
+| Beacons at 20% loss | 3 | An idle link sends 13 probes instead of none | 6130 |
+| Urgent datagrams beside repairs on a saturated link | 18 | Their p90 is 4 ms longer than beside messages, instead of at most 2 ms | 6010 |

@@ -46,3 +46,17 @@ The first rule ended a long link if a neighbor had a route of similar cost. Two 
 Ties broken by the drones' IDs did not prevent it. A link now ends only if it is not in the minimum spanning tree of the lists.
 
 In a storm that broke 30% of the links, 1.15% of the datagrams were lost, and some drones were unreachable. With a spare link selected as soon as fewer than two work, 0.36% were, and none was unreachable (seed 31, 5,000 a second).
+
+## Figures at 494868f5
+
+[The manual](../docs/mesh.md#measurements) has the method. These are 150 drones with the blockages of `wifi.yaml`, on seed 41.
+
+| Run | Datagrams/s | Lost | p50, p99 (ms) | Urgent p99 (ms) | Mesh channel busy |
+|---|---|---|---|---|---|
+| Idle; ready after 5.1 s | 0 | | | | 13% |
+| `three_radio` | 9,000 | 0.002% | 208, 1,674 | 448 | 34% |
+| With 300 copies a second | 13,000 | 0.003% | 230, 2,506 | 458 | 49% |
+| Three drones are killed. Routes to them last 5.0 s on average, and at most 6.0 s | 5,000 | 0.013% | 192, 1,584 | 346 | 29% |
+| A storm breaks 30% of the links for 5 s | 5,000 | 0.52% | 222, 2,904 | 472 | 36% |
+| `two_radio` | 5,000 | 0.005% | 216, 1,674 | 416 | 33% |
+| `europe` | 1,000 | 0.000% | 196, 1,538 | 452 | 21% |

@@ -1,7 +1,7 @@
 # The standby that overhears
 
 **Problem.** Every input crossed the air twice. With 300 jobs/s and no messages, the second copies were 220 Mbit/s and 90% of the third channel's airtime. On `two_radio` they took the mesh from the messages:
-at 150 jobs/s and 1,000 messages/s, 72% of the jobs were on time and 40% of the messages arrived. [The manual](../docs/overhearing.md) describes the result and has its present figures.
+at 150 jobs/s and 1,000 messages/s, 72% of the jobs were on time and 40% of the messages arrived. [The manual](../docs/overhearing.md) describes the result.
 
 The runs are `swarmnet simulate scenarios/SCENARIO.yaml --seed 9401 --set drain_s=3` with the stated rates, for 10 to 25 s. Each is one seed, so under half a point is noise. Other layers changed between the tables; compare only within one.
 *Forwarded* is the chunks between drones as a share of those uploaded.
@@ -87,3 +87,20 @@ RTS and CTS before a drone's long frames lowered the access channels' airtime by
 - **More overhearing no longer helps `wifi.yaml`.** At its whole load, 57% forwarded instead of 67% gave the same jobs on time (96%), and 61% of the messages instead of 65%.
 - **The access channels are the limit of the jobs** on `wifi-incompressible` and `wifi-two-radio`. Of the granted jobs that were never stored, 57 of 73 and 43 of 43 had an upload that took over 0.9 s or did not end. In the logs, most came from handhelds over 800 m away, in busy cells.
 - **A job still costs about five small frames between drones.** An offer that waits for the end of the upload could carry the request for the bitmap, and its answer the lease. That would delay the division of the work, and is untried.
+
+## With and without overhearing, at b34d1c4a
+
+Each row is one simulated run of 150 drones. *Forwarded* is the chunks between drones as a share of those uploaded. The last column counts the messages that had arrived by the end of the drain.
+
+```sh
+swarmnet simulate scenarios/wifi.yaml --seed 9461 --duration 20s --set drain_s=5 --job-rate 300 --message-rate 3000 --set tuning.wifi.disable_overhearing=true
+```
+
+| Scenario | Jobs/s; messages/s | Forwarded | Jobs on time | The same without overhearing | Messages delivered: with; without |
+|---|---|---|---|---|---|
+| `wifi` | 300; 3,000 | 68% | 96.2% | 90.9% | 97%; 86% |
+| `wifi-two-radio` | 150; 1,500 | 58% | 99.3% | 75.1% | 96%; 30% |
+| `wifi-europe` | 30; 150 | 60% | 99.8% | 56.7% | 100%; 42% |
+| `wifi-incompressible` | 70; 1,167 | 75% | 99.3% | 97.2% | 100%; 100% |
+
+On real processes (`swarmnet bench scenarios/wifi-small.yaml --seed 9451 --duration 25s`, a 32-core host), partners overheard 82% of the chunks of the uploads to which they listened. All 1,220 jobs were on time, with a p99 of 635 ms.

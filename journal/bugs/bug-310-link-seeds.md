@@ -55,5 +55,5 @@ The slowest urgent datagram of a run fell from 660 to 480 ms at the 99th percent
 **Cost.** After a lasting rise in the delay of the acknowledgements alone, a link needs a second for each 20 ms to regain its rate
 (`TestDelayOfOnlyTheAcknowledgementsEnlargesTheWindowOnlyIfItLasts`). The mean goodput of twelve uploads went from 78.3 to 78.1%.
 
-**Still open.** The remaining failures are [listed](../../docs/link.md#limits), and were not traced. Twelve uploads fail half as often, but their worst run got worse: a median of 2.6 s instead of 0.5.
+**Still open.** The remaining failures are [listed](../link-transport.md#figures-and-failing-seeds-at-59d20f02), and were not traced. Twelve uploads fail half as often, but their worst run got worse: a median of 2.6 s instead of 0.5.
 The earlier code reached 2.1 s on the seeds 5001 to 5200.
