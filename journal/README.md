@@ -208,6 +208,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [The independent check of holder sets, flags, the all-hands log and restore](independent-check-redesign.md)
 - [An independent check of scans, phones and pages](independent-check-of-scans-and-pages.md)
 - [The independent check of overhearing, direct links and the flow window](independent-check-of-overhearing.md)
+- [The independent check of the congestion deferral](check-of-congestion-deferral.md)
 - [Independent check of upgrades, tasks, the map and the Wi-Fi changes](independent-check-of-upgrades.md)
 - [Which test checks which guarantee](evidence.md)
 - [Changed tests, and the third independent check](test-changes.md)
