@@ -261,17 +261,20 @@ func (l *Log) foldChanges(ctx context.Context) error {
 		err = l.readStoredChanges(ctx)
 	}
 	q := &l.changes
+	q.mutex.Lock()
+	dueCount := len(q.bulk) // later ones are no backlog, or a steady stream of findings would delay every query
+	q.mutex.Unlock()
 	for foldedCount := 0; err == nil; {
 		q.mutex.Lock()
 		urgentCount := min(len(q.urgent), maxFoldedCount)
 		bulkCount := min(len(q.bulk), maxFoldedCount-urgentCount)
 		batch, hasMore := slices.Concat(q.urgent[:urgentCount], q.bulk[:bulkCount]), q.hasStoredChanges
 		q.mutex.Unlock()
-		if len(batch) == 0 || urgentCount == 0 && foldedCount >= 4*maxFoldedCount {
+		if len(batch) == 0 || urgentCount == 0 && (dueCount <= 0 || foldedCount >= 4*maxFoldedCount) {
 			l.mutex.Lock()
-			l.status, l.hasBacklog = status, hasMore && l.writeErr == nil || len(batch) > 0
+			l.status, l.hasBacklog = status, hasMore && l.writeErr == nil || dueCount > 0
 			l.mutex.Unlock()
-			if l.hasBacklog {
+			if l.hasBacklog || len(batch) > 0 {
 				l.wake()
 			}
 			break
@@ -279,6 +282,7 @@ func (l *Log) foldChanges(ctx context.Context) error {
 		if err = l.refoldChanges(ctx, batch); err == nil {
 			q.mutex.Lock()
 			q.urgent, q.bulk, foldedCount = q.urgent[urgentCount:], q.bulk[bulkCount:], foldedCount+len(batch)
+			dueCount -= bulkCount
 			q.mutex.Unlock()
 		}
 		if len(l.unwritten) >= maxUnwrittenCount && l.writeErr == nil {

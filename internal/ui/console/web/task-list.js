@@ -3,7 +3,7 @@
 import { requestJSON } from "/assets/api.js";
 import { getTitle } from "/assets/contacts.js";
 import { joinParts } from "/assets/format.js";
-import { createIncidentPoller } from "/assets/incidents.js";
+import { createIncidentPoller, requestInTurn } from "/assets/incidents.js";
 import { memoize, state } from "/assets/state.js";
 import { describeTask, isTaskOpen } from "/assets/task-state.js";
 import { refreshIncidents } from "./listing.js";
@@ -15,7 +15,7 @@ export const work = {
   shares: {},
 };
 
-export const taskPoller = createIncidentPoller(() => "/v1/console/tasks", (loaded) => Object.assign(work, loaded));
+export const taskPoller = createIncidentPoller(() => "/v1/console/tasks", (loaded) => void Object.assign(work, loaded), requestInTurn);
 
 const groupTasks = memoize(() => [work.tasks], () => {
   /** @type {Map<string, Task[]>} */

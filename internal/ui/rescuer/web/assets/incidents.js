@@ -61,6 +61,16 @@ export function createIncidentPoller(getPath, apply, request = requestJSON) {
   return poller;
 }
 
+/** @type {Promise<unknown>} settles when the latest call of requestInTurn has */
+let latestTurn = Promise.resolve();
+
+/** Sends one request at a time, so that the layers of a map together take one of the connections that an alarm needs. @param {string} path */
+export function requestInTurn(path) {
+  const result = latestTurn.then(() => requestJSON(path, { timeoutMS: POLL_TIMEOUT_MS }));
+  latestTurn = result.catch(() => {});
+  return result;
+}
+
 /** @param {import("./api.js").RequestOptions} options */
 const requestAlerts = (options) => requestJSON(`${state.basePath}/alerts?after=${loadValue("answer-cursor", 0)}`, options);
 

@@ -7,7 +7,7 @@ import { createNode } from "./dom.js";
 import { formatAge, formatCount, formatFinding, formatName, formatProbability, formatProbabilityPercent, formatStatus, isPosition, joinParts } from "./format.js";
 import { getPositionAgeSeconds, isPhoneConnected } from "./handheld.js";
 import { createHazardActions, openHazardDialog } from "./hazards.js";
-import { createIncidentPoller, isOpen, isOwnAssignment, log } from "./incidents.js";
+import { createIncidentPoller, isOpen, isOwnAssignment, log, requestInTurn } from "./incidents.js";
 import { describeOwnPosition, getDirection } from "./location.js";
 import { MissionMap, fillLegend, isExpired } from "./map.js";
 import { ASSIGNED_COLOR, INCIDENT_KINDS, SEARCH_CLASSES } from "./map-style.js";
@@ -194,7 +194,7 @@ export const map = new RescuerMap();
 
 const findingPoller = createIncidentPoller(() => map.isShown() && log.alerts && `${state.basePath}/incidents?${formatQuery({
   kind: "survivor", status: "open", order: "probability", bounds: hasFewFindings() ? "" : map.formatVisibleBounds(), limit: MAX_FINDING_COUNT,
-})}`, (page) => void (findings = page));
+})}`, (page) => void (findings = page), requestInTurn);
 
 export const startMap = () => map.start([findingPoller]);
 

@@ -7,7 +7,7 @@ import { beginDrawing } from "./canvas.js";
 import { createNode, getElement, render } from "./dom.js";
 import { formatCount, isPosition } from "./format.js";
 import { createHazardNotes, isHazard, listUnsentHazards, openHazardDialog } from "./hazards.js";
-import { createIncidentPoller } from "./incidents.js";
+import { createIncidentPoller, requestInTurn } from "./incidents.js";
 import { drawAreas, drawBackground, drawFeatures, drawGrid, drawSearchedGround, drawSelection } from "./map-draw.js";
 import { INCIDENT_KINDS } from "./map-style.js";
 import { memoize, onChange, scheduleRender, state } from "./state.js";
@@ -111,11 +111,11 @@ export class MissionMap {
   start(areaPollers = []) {
     const markerPoller = createIncidentPoller(
       () => this.isShown() && state.basePath && `${state.basePath}/incidents?${formatQuery({ kind: "marker", status: "open", bounds: this.formatVisibleBounds(), limit: MAX_MARKER_COUNT })}`,
-      (page) => void (this.markers = page));
+      (page) => void (this.markers = page), requestInTurn);
     const groundPoller = createIncidentPoller(
-      () => this.isShown() && this.getCoveragePath() && `${this.getCoveragePath()}?bounds=${this.formatVisibleBounds()}`, (searched) => this.#setSearchedGround(searched));
+      () => this.isShown() && this.getCoveragePath() && `${this.getCoveragePath()}?bounds=${this.formatVisibleBounds()}`, (searched) => this.#setSearchedGround(searched), requestInTurn);
     const sectorPoller = createIncidentPoller(
-      () => state.basePath && `${state.basePath}/incidents?kind=sector&status=open&limit=${MAX_SECTOR_COUNT}`, (page) => void (this.sectors = page));
+      () => state.basePath && `${state.basePath}/incidents?kind=sector&status=open&limit=${MAX_SECTOR_COUNT}`, (page) => void (this.sectors = page), requestInTurn);
     this.#areaPollers = [markerPoller, groundPoller, ...areaPollers];
     [atlasPoller, sectorPoller, ...this.#areaPollers].forEach((poller) => poller.start());
     onChange(memoize(() => [listUnsentHazards().length], () => markerPoller.refresh()));
