@@ -70,3 +70,37 @@ The handhelds of one testbed process could also share their results, which would
 | Duration constants | 3 | 20 |
 
 The code grew. The old path was small because it reused unicast delivery for each recipient, which was its fault.
+
+## Measurements up to commit 59d20f02
+
+`mass-mayday` sends about 500 maydays in 10 s to 2,500 handhelds, under the peak load of jobs and messages. These figures are in virtual time (`swarmnet simulate mass-mayday --seed 8101`).
+
+| Seed | Maydays | At the command post, p50 / p99 | At all hands, p50 / p99 | Jobs on time | Violations |
+|---|---|---|---|---|---|
+| 8101 | 480 | 48 / 105 ms | 191 / 487 ms | 100% | None |
+| 8102 | 515 | 53 / 127 ms | 198 / 533 ms | 99.88% | None |
+| 8103 | 500 | 54 / 131 ms | 198 / 525 ms | 99.97% | None |
+
+On real processes, one 32-core host does not hold the whole scenario. A delivery costs its handheld about 0.26 ms, of which the signature takes 0.12 ms. That is 1.3% of a core for one handheld, but 32 cores for 2,500, and the peak load needs 20 more.
+These runs shared a 32-core Xeon with other work. The whole scenario has not run on several hosts.
+
+| Size | Seed | Maydays | At the command post, p50 / p99 | At all hands, p50 / p99 | Jobs on time | Violations |
+|---|---|---|---|---|---|---|
+| An eighth of the swarm and of the peak load | 9104 | 442 | 37 / 101 ms | 222 / 998 ms | 100% | None |
+| Whole, on a saturated host | 9101 | 490 | 256 / 1,334 ms | 12 / 24 s | 39% | P5. The other jobs were refused within 2 s, and nothing was lost |
+
+```sh
+swarmnet bench mass-mayday --out runs/eighth --seed 9104 --job-rate 37 --message-rate 625 --set 'drones[0].count=19' \
+    --set area.width_m=4200 --set area.height_m=4200 --set 'command_post.at=[1500,1500]' --set 'handhelds[3].placement.at=[1500,1500]' \
+    --set 'handhelds[0].count=188' --set 'handhelds[0].placement.clusters=19' --set 'handhelds[1].count=115' --set 'handhelds[2].count=3' --set 'handhelds[3].count=6'
+```
+
+A lone mayday crosses about 470 of the mesh's 1,200 directed links. Repair then sends at most one small request and one response for each drone every 2 s, and one more over each new link, until the logs are equal.
+
+On Wi-Fi:
+
+| `swarmnet simulate` | At the post, p50 / p99 | At all hands, p50 / p99 |
+|---|---|---|
+| `wifi-two-radio --seed 9406 --duration 24s`, which overloads the mesh | 54 / 98 ms | 52 / 131 ms |
+| `wifi-europe --seed 9406 --duration 40s`, which does too | 94 / 203 ms | 97 / 194 ms |
+| `wifi --seed 8101 --job-rate 150 --message-rate 2500 --duration 12s`, with 15 maydays a second | 71 / 317 ms | 91 / 420 ms |

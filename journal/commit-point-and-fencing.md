@@ -47,3 +47,9 @@ the other is `tuning.job.accept_stale_results`.
   answering.
 - A drone that handed its copy over and later received it again had forgotten the higher token, and started under a
   fenced one.
+
+## Details of the leases
+
+A holder renews less often on a slow link, or for a job that is far back in its queue. After a pause of its own, it waits for the answer to one more renewal before it stops the job, and it renews no lease until a stalled scan process has died.
+Every queued job costs renewals, which is why a drone limits its queue of `allow_late` jobs. Each result releases the next one, and waiting jobs have a retry budget of their own, so they do not delay the retries of messages.
+A new division of the image restarts the scan, so the holder follows at most two.

@@ -86,3 +86,14 @@ is capped at the command post. So no interval changed. These did, each without a
 
 The last row was needed because seed 31 rose to 1,840: a message that came to a holder after the departure ended the threshold for all its recipient's messages. Counting unconfirmed loadings
 changed nothing. Three of twelve seeds miss a ferry with and without it. The test remains sensitive: it passes with 1,601 of 1,674 copies, and a third drone above 50% would fail it.
+
+## Measurements up to commit 59d20f02
+
+In the simulator, one run each.
+
+| Command | Result |
+|---|---|
+| `swarmnet simulate wifi-europe.yaml --seed 9403 --duration 40s --job-rate 0 --message-rate 0` | Once the start's records have spread, each drone sends about 0.5 KB/s of records, at 30 handovers a second in the swarm |
+| `routing-study -seed 21 -duration 4s scenarios/large.yaml` | The 1,000 drones are ready after 5.0 s. In the next 4 s, 0.015% of the datagrams are lost, and each drone sends 17 KB/s of control traffic, of which 2.9 KB/s are records |
+
+A lookup counts as unlikely to bring news if both drones have answered before, the anchor is in the vicinity, or no datagram for an unknown handheld has failed. After a handover, only the refresh repeats a registration.

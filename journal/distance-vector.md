@@ -110,4 +110,4 @@ police first transmissions, and a busy node must not stop relaying an all-hands 
 | `open` with no GPS | 0.01% | 20, 88 | 3.6 | 3.7 |
 | `scenarios/large.yaml`: 1,000 drones, the first 4 s | 0.11% | 14, 196 | 7.3 | 15.1 |
 
-Control traffic took at most 2.3% of any link in any second, in both directions together. [The directory's page](../docs/directory.md#measurements) has later figures.
+Control traffic took at most 2.3% of any link in any second, in both directions together. [The directory's entry](directory-lookup.md#measurements-up-to-commit-59d20f02) has later figures.

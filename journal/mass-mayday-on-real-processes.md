@@ -38,7 +38,7 @@ The peak load takes about 20 cores besides. **So 32 cores cannot hold the whole 
 
 ## What each change gains
 
-An eighth of the swarm, with the same 50 maydays a second, confined to 4 cores, is as overloaded as the whole on 32. The command is in [all-hands.md](../docs/all-hands.md#measurements); the seed is 9102. No delivery was missing in any run.
+An eighth of the swarm, with the same 50 maydays a second, confined to 4 cores, is as overloaded as the whole on 32. The command is in [the entry on the log](all-hands-log.md#measurements-up-to-commit-59d20f02); the seed is 9102. No delivery was missing in any run.
 
 | Variant | Post p50 / p99, ms | All hands p99, s | Jobs on time | Emulator lag p99, ms | Processor, s |
 |---|---|---|---|---|---|

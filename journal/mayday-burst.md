@@ -30,6 +30,17 @@ The fifth row changed four things at once, and their separate gains were not mea
 - That a recipient's request for the mayday, which a later message waits for, would be the cause of late receipts. Sending it unasked saves a round trip and a packet type, but takes 0.9 instead of 0.3 to 0.6 MB/s, and the ordinary messages were no faster.
   It also bypassed the flow window, and grew to 3,800 hops a second. Sent with each submission, it takes up to 1,400 (seed 8111).
 
+## An overloaded swarm
+
+`mass-mayday.yaml --set radio.wifi.profile=three_radio --seed 8121` has inputs of 400 KB that do not compress, and offers about three times the jobs that the swarm carries. The mesh is 66% busy before the first mayday, and each sender has a backlog of throttled messages.
+
+| | Urgent submissions a second | Mesh busy | At the post |
+|---|---|---|---|
+| A mayday makes its sender's backlog urgent | 900 | 91% | 302 of 497 over 1 s or missing |
+| In a burst, only the predecessors to the posts, and the sender makes no repeat for the others | Under 60 | 62 to 75% | Median 96 ms; 9 over 1 s; slowest 2.0 s |
+
+This was found last, because the earlier runs had a load that the swarm carries. The three slow maydays that were traced had waited 0.8 to 1.4 s on their first hop, in a saturated cell.
+
 ## The 20 MHz mesh
 
 `wifi-europe.yaml --seed 8104 --job-rate 12 --message-rate 200`, with the same burst. A wave takes about 110 broadcasts there, and reaches the other roots so late that all 50 maydays of the first second were broadcast.
@@ -50,6 +61,7 @@ Below 100 drones the budget now grows, up to 20 KB/s. A trial with nine such fau
 
 - The last mayday reaches all hands after about 40 s, and ordinary messages are late until then: at 200 jobs a second, they fall from 3,300 to about 750 a second, because the reserve lasts as long as the waves. Only smaller entries or faster broadcasts would change that. Of an entry's 610 bytes, about 130 are two signatures, and the wave adds a third.
 - A deferred mayday has its third copy only after its wave. The post has it by then.
+- The return to the full rate of ordinary messages under a continuing load was not measured. In the one long run (seed 8111), which was stopped 27 s after the last mayday, waves were still being sent, and messages ran at half their rate.
 - The receipts of 500 maydays take over a minute to reach all drones, within the log's budget.
 
 The new state is the root's queue of waves, and one flag on an entry. No stored format changed.

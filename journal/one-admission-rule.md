@@ -136,3 +136,24 @@ the sync, like a refusal, would be unsafe: after a crash the job could still col
 Twelve evenly loaded drones with the same radios were 96% busy, so deeper queues would gain little. After the link layer had thinned its beacons and probes,
 and with the other changes of this page, the same run carried 768 jobs/s instead of 723 over its whole length. Refusals after an upload fell from 0.39 to 0.08% of the jobs.
 The changes were not measured alone there.
+
+## The rule in detail
+
+[The architecture](../docs/architecture.md#admission) has the outline.
+
+A few uploads over weak links look like a slow radio. When up to three handhelds have kept a radio without a channel survey busy for about 4 s, the drone therefore plans another
+handheld's job at the rate of that handheld's link, beside only the bytes that the others would deliver meanwhile. If this *probe* does not raise the total rate by half, the next one waits 5 s and must come from another handheld.
+
+1. When both drones have stored the job, the handheld applies the rule to their forecast. The job's further waits are estimated from the lag, and from the time by which
+   it is already behind its plan. A job that keeps to its plan is admitted here.
+2. Any other job stays `pending`, as does one whose upload is unfinished. If its result arrives, it is admitted.
+3. By 1.5 s after the submission, or sooner on a slow link, the handheld asks both drones for a last forecast. It then applies the rule with lower weights,
+   because a refusal would now waste the upload. A long transfer that has stood still for part of its time is expected to do so again.
+   A job that is not yet on two drones is admitted only if its transfer is long and still advances, and no drone reports a stalled disk.
+4. A job that is not admitted 1.6 s after its submission is `refused`. A client waits at most 0.2 s for the event loop and the disk to record that.
+   If the disk has not even stored the job, a crash could erase it. The handheld then discards the job, frees its key, and answers with the HTTP status 429.
+
+The time behind the plan counts four times if a drone shares its processor with other programs, whose load it cannot limit. Among many other uploads, a wait for a radio counts as at most a fifth longer.
+
+A long deadline still limits the wait for a radio, because a longer queue would carry no more jobs. A handheld that keeps submitting more than one job a second leaves room for one upload
+in a shared radio's queue, and for two once a neighbor's single job has been declined, so that this job gets in. When a drone refuses most offers, it asks the handhelds to send fewer.

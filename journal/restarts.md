@@ -35,3 +35,8 @@ are enough to take the testbed's P5 figure below 99% on some seeds ([runs](indep
 
 **Wrong guess.** The first version waited for 2 s of elapsed time. A handheld that was paused during the wait then decided without having asked, and gave
 a job a second outcome. Custody already counted pings instead of time for the same reason; the lesson had not been carried over.
+
+## Fetching the answers
+
+A drone only announces a large result or tombstone. The handheld fetches each from one drone, a few at a time. It does not wait for tombstones if both drones of an accepted job still have it.
+A request for a pending job, or for the job list, waits 0.8 s so that the job does not appear as pending again if its drones answer.

@@ -34,6 +34,7 @@ Each was in a corner of the area, at about −85 dBm, where it decoded two of fi
 | Links below 2.25 MB/s, at most four in a cell | 1 | 1,042 ms | 46 |
 | **Below 2.75 MB/s, at most eight** | 0 | 553 ms | 99 |
 
+The unicasts cost jobs where two thirds of the handhelds are weak, as in ruins, so a later commit omits them in a cell whose clients are mostly weak. One of the two corner cells is such a cell, and this table was not measured again.
 The last row also has other changes to the 20 MHz mesh. Its slowest mayday went to a handheld that had been without a drone, 16 ms after its new link came up.
 
 ## A mayday that the access radio loses
