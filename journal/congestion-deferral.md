@@ -75,3 +75,13 @@ The ferry was loaded in its second contact, delivered in its second contact on t
 
 **Urgent messages have a p99 of 3.7 to 7.5 s, against a target of 2 s.** In its first second, 150 idle drones each grant an upload and open their windows, and the mesh has 4 frames on the air for 5 s.
 No signal crosses the swarm sooner. Half of the late urgent messages are from those seconds. The others meet the 2.7 to 3 frames that 28 jobs and 200 messages a second leave.
+
+In a small overloaded swarm, [messages now displace more jobs](check-of-congestion-deferral.md#found): with 16 drones and faults, 53 and 63% are on time instead of 62 and 81%.
+
+**Third copies and their release are late in about one Wi-Fi trial of 200.** Every change of timing moves these failures to other seeds, so the seeds that failed at 59d20f02 now pass without that proving a fix.
+At 5eb4c66a, `simulate --wifi` fails on these seeds from 980000 on, in a run that I stopped before its 450th. None loses a message.
+
+| Seed | Failure | Without custody's deferral of third copies and their queries |
+|---|---|---|
+| 980120, 980176 | A message for an absent recipient shows two copies or none 15 s after the last fault | It fails too |
+| 980224 | A distant holder still has two delivered messages 58 s after their receipts. Other networks fill the 20 MHz mesh of its 22 drones | Not run |
