@@ -9,7 +9,7 @@ The console's map was a black grid, and a rescuer got only "330 m E". Nobody cou
 | Option | Cost | Result |
 |---|---|---|
 | MBTiles through `modernc.org/sqlite` | 8 modules. The binary grows from 53.3 to 59.9 MB, and its start by 0.3 ms (`GODEBUG=inittrace=1`) | Chosen. GDAL 3.6 and QGIS write it |
-| PMTiles through `protomaps/go-pmtiles` 1.31 | Its one package imports the SDKs of three cloud providers and a second SQLite binding: 88 modules for a program that calls one function | Not linked. A PMTiles file gets an error that names a converter |
+| PMTiles through `protomaps/go-pmtiles` 1.31 | Its one package imports the SDKs of three cloud providers and a second SQLite binding: 88 modules for a program that calls one function | Not linked. A PMTiles file gets an error that names a converter, whose source was read but which was not run |
 | An own PMTiles reader | Not built | GDAL 3.6 cannot write a file to test it with |
 
 ## Import instead of a copy
@@ -36,6 +36,21 @@ have grown without bound, and an upgraded store would have lacked it. A rescuer 
 Sending all ground to everybody was not tried: it would multiply the largest stream of events by the number of handhelds.
 
 One case remains. If a handheld evicts the withdrawal of a scan and gets that scan only later, it shows the ground as searched after its next start. The command post does not.
+
+## The map delayed maydays under a flood of findings
+
+`console-load.js` had not been run since the mission log. With the map it took 13 minutes, and a verdict 15 s. The first guess was that the new queries read every finding. They do not: the browser's timings
+showed that every query of the log waited about 2 s in the server, also before the map. A pass of the fold ran until its queue was empty, and at 300 findings a second on a busy host that never happened, so each
+query waited out its limit. The three new pollers then filled the browser's six connections, and the request that shows maydays queued behind them.
+
+A pass now ends once the changes from its start are folded, and the map's layers use one connection in turn. The two changes were measured only together. These are medians of four rounds with 8,000 findings, at a load average of 90 to 190,
+and each version ran beside the one before the map:
+
+| Version | Mayday on the screen | Verdict stored | Ranked list |
+|---|---|---|---|
+| Before the map, two runs | 1.6 and 1.8 s | 5.3 and 17 s | 2.8 and 2.1 s |
+| With the map and tasks | 3.6 s | 15 s | 8.0 s |
+| With both changes (890208ae) | 0.26 s | 0.27 s | 0.14 s |
 
 ## Hazards
 
