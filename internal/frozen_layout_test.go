@@ -38,11 +38,11 @@ var frozenFiles = map[string]string{
 }
 
 // wireConstant matches the names of the constants that are values or units of fields.
-var wireConstant = regexp.MustCompile(`^(kind|type|flag|packet|frame|envelope|content|summary|submit|offer|verdict|cause|bulletin|body(Inline|From|Over)|` +
+var wireConstant = regexp.MustCompile(`^(kind|type|flag|packet|frame|envelope|content|summary|submit|offer|verdict|cause|pong|receipt|bulletin|body(Inline|From|Over)|` +
 	`Protocol|Class|Purpose|Priority|Scope|Kind|Role)[A-Z]|(Unit|UnitM|cellMetres|Flag|Scale|PayloadBytes|ChunkBytes|windowSegments)$`)
 
 // otherConstant matches those among them that only tune a node, or that count others and so rise with an extension.
-var otherConstant = regexp.MustCompile(`(Count|Limit|Lifetime|Efficiency|Weight|summaryBytes|backoffUnit|maxWavePayloadBytes)$`)
+var otherConstant = regexp.MustCompile(`(Count|Limit|Delay|Lifetime|Efficiency|Weight|summaryBytes|backoffUnit|maxWavePayloadBytes)$`)
 
 // layoutWriter describes how the source of one package uses packages wire and encoding/binary.
 type layoutWriter struct {

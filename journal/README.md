@@ -478,6 +478,7 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [New traffic starves the repair of acknowledged items](bugs/bug-new-traffic-starves-repair.md)
 - [Two cards at one mount point shared a batch](bugs/bug-new-two-cards-share-a-batch.md)
 - [Old and new devices form two networks in an upgrade](bugs/bug-new-two-networks-in-an-upgrade.md)
+- [A primary stayed dormant after a restart](bugs/bug-new-dormant-primary.md)
 - [Two posts overwrote each other's updates](bugs/bug-new-two-responsible-posts.md)
 - [An incident for two teams reached the post](bugs/bug-new-two-team-incident-reaches-post.md)
 - [A full inbox deleted the messages of a phone that was not paired](bugs/bug-new-unpaired-phone-message-deleted.md)

@@ -76,3 +76,7 @@ so the rest could go in the background class over minutes.
 A handheld asks each member end to end, 50 a second. Versions in beacons or registrations would cost bytes all the time for a question that is asked once for each release, and would need a table on each drone.
 A device that is switched off cannot be known either way, so `versions set` refuses until the operator allows silent devices. That flag is separate from the one for devices that are known to be too old,
 because a large mission always has silent ones.
+
+## Trials
+
+`simulate --upgrade --seed 481000` passed 400 seeds at ada28941, and 199 of 200 with `--wifi`. The failure was [an older bug of custody](bugs/bug-new-dormant-primary.md), which the trial's further restarts reached.

@@ -261,3 +261,22 @@ func TestRestartOfAllHoldersDeletesNoThirdCopy(t *testing.T) {
 		return false
 	})
 }
+
+// A drone that restarts with the record of a distant holder can learn of a later role, and be confirmed in it, between two scans.
+func TestDormantCopyThatSettlesAsThePrimaryBetweenTwoScansIsActivated(t *testing.T) {
+	s := newLineSwarm(t, 1, Tuning{})
+	holders := s.addWaitingItem()
+	promoted, previous := holders[2], holders[2].Get(itemID).assignment
+	next := assignment{generation: previous.generation + 1, primary: previous.distant, partner: previous.partner, distant: previous.primary}
+	promoted.replicator.config.Tuning.DisableDistantHolder, promoted.Get(itemID).isWaiting = true, false // or a survey of distances keeps it unsettled
+	for _, other := range holders[:2] {
+		reported := state{id: itemID, class: mesh.ClassRepair, assignment: next, flags: flagSynced | flagAnswer}
+		pong := reported.appendTo(nil).Byte(typePong).Duration(promoted.Environment.Clock.Now()).Byte(0)
+		promoted.handleDatagram(other.Environment.Self, reported.appendTo(pong)) // a report counts only after a proof of life
+	}
+	s.Filter = func(harness.Datagram) bool { return false }
+	s.Run(100 * time.Millisecond)
+	require.True(t, promoted.Get(itemID).IsPrimary() && promoted.Get(itemID).IsConfirmed())
+	require.Equal(t, 1, promoted.copyCalls)
+	require.Zero(t, promoted.GetUnconfirmedCount())
+}

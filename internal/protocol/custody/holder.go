@@ -218,7 +218,7 @@ func (t *copyTable) announceConfirmation(c *Copy) {
 		c.mayBeAcknowledged, c.wasOnTwoDrones, c.isRecovered, c.wasRefused = true, true, false, false
 		c.rejected, c.predecessors, c.Predecessors = nil, nil, nil
 	}
-	if t.unsettled.Has(c.ID) && t.isSettled(c) {
+	if t.unsettled.Has(c.ID) && t.isSettled(c) && !c.needsActivation() { // only a scan activates it
 		c.rejected = nil
 		t.unsettled.Delete(c.ID)
 		t.notifyFormerHolders(c, 0)

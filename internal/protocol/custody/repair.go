@@ -125,7 +125,7 @@ func (r *repairer) advanceCopy(c *Copy, now time.Duration) {
 	if !c.IsConfirmed() && !r.orphans.Has(c) {
 		r.followLeader(c, now)
 	}
-	if c.IsPrimary() || c.assignment.partner == c.self {
+	if c.needsActivation() {
 		r.activateCopy(c)
 	}
 	r.announceConfirmation(c)

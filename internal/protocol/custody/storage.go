@@ -89,6 +89,11 @@ func (s *copyStore) announceCopy(c *Copy) {
 	}
 }
 
+// needsActivation reports whether c is dormant although this drone has become its primary or its partner.
+func (c *Copy) needsActivation() bool {
+	return c.isDormant && (c.IsPrimary() || c.assignment.partner == c.self)
+}
+
 // activateCopy tells the owner of c if c is dormant.
 func (s *copyStore) activateCopy(c *Copy) {
 	if !c.isDormant {
