@@ -268,7 +268,7 @@ func TestDormantCopyThatSettlesAsThePrimaryBetweenTwoScansIsActivated(t *testing
 	holders := s.addWaitingItem()
 	promoted, previous := holders[2], holders[2].Get(itemID).assignment
 	next := assignment{generation: previous.generation + 1, primary: previous.distant, partner: previous.partner, distant: previous.primary}
-	promoted.replicator.config.Tuning.DisableDistantHolder, promoted.Get(itemID).isWaiting = true, false // or a survey of distances keeps it unsettled
+	promoted.config.Tuning.DisableDistantHolder, promoted.Get(itemID).isWaiting = true, false // or a survey of distances keeps it unsettled
 	for _, other := range holders[:2] {
 		reported := state{id: itemID, class: mesh.ClassRepair, assignment: next, flags: flagSynced | flagAnswer}
 		pong := reported.appendTo(nil).Byte(typePong).Duration(promoted.Environment.Clock.Now()).Byte(0)
