@@ -11,7 +11,7 @@ one layout had 99.6% on time at 1.36 times its load, and 90% in a shorter run at
 Each rescuer takes the drone that a handheld would rank first, on the channel that the drone's own code would take. The estimate sums three demands at each drone: its scans, the access airtime
 that it senses, and the mesh airtime of the copies and message hops around it. The capacity is where the first mean demand, weighted by the drones' loads, reaches its fitted limit.
 
-The options were compared on 21 hovering layouts of 12 to 80 drones, at 41429818. The figures are estimate ÷ simulator.
+The options were compared on 21 hovering layouts of 12 to 80 drones, at 41429818. The figures are estimate ÷ simulator. Each row has its own refit, and some have further changes, so no figure is the gain of one change alone.
 
 | Option | Result |
 |---|---|
@@ -34,6 +34,24 @@ their estimates were 2.6 and 5.2 times too high, and one was late at any load. A
 | A mesh link with 6 dB of SNR counted as a link. At 7 to 11 dB, messages were late at light loads | A link needs 12 dB |
 | In a chain of 6 to 10 drones, one blockage of up to 3 s delays over 1% of the messages. Three such plans were 7 to 10 times too high | The mesh must stay connected without any one drone |
 | A 20 MHz mesh carried half of what its rates suggest | One more constant |
+
+## The last fit, and the held-out check
+
+The 17 constants were fitted again at c2bbcb6b, on 41 hovering layouts of 3 to 80 drones with one seed each. Two further points were `wifi` and `wifi-two-radio`, at 234 and 93 jobs/s: **those two were guesses**, about 17% above the highest loads
+that had passed at 58aab6d0. `wifi-europe` was left out. Its estimate is 14 jobs/s, where 10 had passed at 58aab6d0 and 30 nearly did for 15 s after the later changes.
+
+| Find or option | Result |
+|---|---|
+| A reviewer's plans with jobs of 350 to 1,000 ms "fitted", and had 94 to 99% on time | The processors' limit falls with a job's length, and weights the busier drones. Three of the four plans are now within 5%, and one is 1.5 times too high |
+| Access paths up to the protocol's 2.3 km | One layout became 2.1 times too high. The estimate counts them up to 1.2 km |
+| Adding the three resources' demands in a norm | The fit chose the maximum again. Removed |
+| The result | 34 of 43 within 20%, and all between 0.60 and 1.51 |
+
+Six new layouts were fixed before the last commits of the protocol, and then simulated on three seeds: [three are within 20%](../docs/planning.md#accuracy), and the others at 0.75, 0.78 and 1.25. **The target of five was missed.** Nothing was refitted afterwards.
+
+**What stands in the way.** All three misses are limited by access airtime, and they go in both directions, so no constant corrects them. The two that are too low have two and three access channels.
+The estimate keeps each drone on its idle channel, while loaded drones and handhelds move, and imitating one of those rules made it worse. The simulator's own capacity also varies: 70 to 90 jobs/s between the seeds of one layout.
+A short run of the plan's scenario at the expected load is the better check, and costs about 10 processor seconds for 16 drones.
 
 ## Stations
 
