@@ -37,17 +37,17 @@ their estimates were 2.6 and 5.2 times too high, and one was late at any load. A
 
 ## The last fit, and the held-out check
 
-The 17 constants were fitted again at c2bbcb6b, on 41 hovering layouts of 3 to 80 drones with one seed each. Two further points were `wifi` and `wifi-two-radio`, at 234 and 93 jobs/s: **those two were guesses**, about 17% above the highest loads
+The 16 constants were fitted again at c2bbcb6b, on 41 hovering layouts of 3 to 80 drones with one seed each. Two further points were `wifi` and `wifi-two-radio`, at 234 and 93 jobs/s: **those two were guesses**, about 17% above the highest loads
 that had passed at 58aab6d0. `wifi-europe` was left out. Its estimate is 14 jobs/s, where 10 had passed at 58aab6d0 and 30 nearly did for 15 s after the later changes.
 
 | Find or option | Result |
 |---|---|
-| A reviewer's plans with jobs of 350 to 1,000 ms "fitted", and had 94 to 99% on time | The processors' limit falls with a job's length, and weights the busier drones. Three of the four plans are now within 5%, and one is 1.5 times too high |
+| Plans of an independent check, with jobs of 350 to 1,000 ms, "fitted" and had 94 to 99% on time | The processors' limit falls with a job's length, and weights the busier drones. Three of the four plans are now within 5%, and one is 1.5 times too high |
 | Access paths up to the protocol's 2.3 km | One layout became 2.1 times too high. The estimate counts them up to 1.2 km |
 | Adding the three resources' demands in a norm | The fit chose the maximum again. Removed |
-| The result | 34 of 43 within 20%, and all between 0.60 and 1.51 |
+| The result | 35 of 43 within 20%, and all between 0.60 and 1.51 |
 
-Six new layouts were fixed before the last commits of the protocol, and then simulated on three seeds: [three are within 20%](../docs/planning.md#accuracy), and the others at 0.75, 0.78 and 1.25. **The target of five was missed.** Nothing was refitted afterwards.
+Six new layouts were chosen after that fit, and simulated on three seeds: [three are within 20%](../docs/planning.md#accuracy), and the others at 0.75, 0.78 and 1.25. **The target of five was missed.** Nothing was refitted afterwards.
 
 **What stands in the way.** All three misses are limited by access airtime, and they go in both directions, so no constant corrects them. The two that are too low have two and three access channels.
 The estimate keeps each drone on its idle channel, while loaded drones and handhelds move, and imitating one of those rules made it worse. The simulator's own capacity also varies: 70 to 90 jobs/s between the seeds of one layout.
