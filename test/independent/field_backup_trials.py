@@ -169,21 +169,27 @@ def run_camera_backup(trial: Trial) -> None:
 
 
 def run_video_backup(trial: Trial) -> None:
-    """Saves a handheld without coverage, while the frames of one video wait and another video is being uploaded."""
-    swarm, client = trial.start_swarm(3, 1, links="d0-d1 d1-d2 d0-d2")
+    """Saves a handheld without coverage, while it is partway through the scan of one video and another video is being uploaded."""
+    swarm, client = trial.start_swarm(3, 1, absent=("h0",), links="d0-d1 d1-d2 d0-d2")
+    swarm.start_node("h0", cores=1)
     clip = trial.directory / "clip.mp4"
-    subprocess.run(["ffmpeg", "-loglevel", "error", "-loop", "1", "-i", PERSON_IMAGE_PATH, "-t", "2", "-crf", "8", "-pix_fmt", "yuv420p", clip], check=True)
+    subprocess.run(["ffmpeg", "-loglevel", "error", "-loop", "1", "-framerate", "1", "-i", PERSON_IMAGE_PATH, "-t", "150", "-crf", "8", "-pix_fmt", "yuv420p", clip], check=True)
     video = client.call(Exchange("other", "h0", "videos?name=clip.mp4&report=false"), clip.read_bytes()).body
-    trial.require("setup", wait_until(lambda: client.get_status("h0")["open_job_count"], 20), "no frame of %s waits", video)
+
+    def read_video() -> dict:
+        return client.call(Exchange("other", "h0", f"videos/{video['id']}")).body
+
+    trial.require("setup", wait_until(lambda: read_video()["progress_s"], 20), "no frame of %s is scanned", video)
     with contextlib.closing(http.client.HTTPConnection("127.0.0.1", get_http_port("h0"))) as upload:
         headers = {"Authorization": "Bearer " + swarm.get_token("h0"), "Content-Length": str(2 * clip.stat().st_size)}
         upload.request("POST", "/v1/handhelds/default/videos?name=incomplete.mp4", clip.read_bytes(), headers)
         time.sleep(1)
         backup = swarm.make_backup("h0")
+        trial.require("setup", read_video()["state"] == "scanning", "the scan of %s has ended before the backup", video)
         trial.replace_disk("h0", backup)
     swarm.set_links(None)
     swarm.start_node("h0")
     finished = client.call(Exchange("other", "h0", f"videos/{video['id']}?wait=110s")).body
-    trial.require("restore-complete", finished.get("finding") == "people" and not finished.get("gaps"), "the restored video is %s", finished)
+    trial.require("restore-complete", finished.get("state") == "finished" and finished.get("finding") == "people" and not finished.get("gaps"), "the restored video is %s", finished)
     listed_ids = [listed["id"] for listed in client.call(Exchange("other", "h0", "videos")).body["videos"]]
     trial.require("restore-complete", listed_ids == [video["id"]], "the handheld lists the videos %s", listed_ids)
