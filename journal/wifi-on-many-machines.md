@@ -37,3 +37,8 @@ No air process used more than half of a core. But the hypervisor withheld 1 to 4
 My guess, the process of the 50 busy handhelds at the command post, was among those.
 
 That run broke no promise: 99.97% of the jobs were on time with a p99 of 1.04 s, and the messages' p99 was 2.7 s, as in the simulator. The earlier 6.0 s came from a run of 60 s, so the two do not settle whether the lag caused it.
+
+## The release's code on many machines
+
+**Questions.** Three checks need more than one host, because `peak.yaml` alone takes 26 of its 32 cores. Does `wifi.yaml` still match the simulator? Do holder sets survive real power cuts and a real partition at the peak load?
+Does `mass-mayday.yaml` meet its limits on real processes?
