@@ -73,10 +73,16 @@ func (r *receiver) listEarlyEntries(handheld mesh.NodeID, next *arrival) (isComp
 	for index := 0; index < len(r.inbox.earlyByHandheld.Get(handheld)); {
 		entry := r.inbox.earlyByHandheld.Get(handheld)[index]
 		precedesNext := next != nil && entry.senderPhone == next.delivery.SenderPhone && entry.getPosition().compare(next.delivery.getPosition()) < 0
-		switch {
-		case !precedesNext && (next != nil || !r.inbox.hasPassed(entry.predecessor)):
+		if !precedesNext && (next != nil || !r.inbox.hasPassed(entry.predecessor)) {
 			index++
-		case !r.listEarlyEntry(entry, precedesNext && next.isUrgent, &budget):
+			continue
+		}
+		if next == nil { // an entry from before the author's lost disk is no predecessor, but must not follow either
+			entries := r.inbox.earlyByHandheld.Get(handheld)
+			index = slices.IndexFunc(entries, func(other *earlyEntry) bool { return other.senderPhone == entry.senderPhone })
+			entry = entries[index]
+		}
+		if !r.listEarlyEntry(entry, precedesNext && next.isUrgent, &budget) {
 			return false
 		}
 	}

@@ -130,3 +130,11 @@ func TestDronesWithSeveralCoresKeepThePromisesThroughEveryEvent(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, result.Violations)
 }
+
+// In this trial, both a sender and its recipient lose their disks. Early messages of the sender's new disk join the list
+// while one of its old disk still waits for its predecessor.
+func TestEarlyMessagesOfTwoDisksJoinTheListInOrder(t *testing.T) {
+	RunTrials(t.Context(), 1104257, 1, 1, RunTrial, func(result TrialResult) {
+		require.Empty(t, result.Violations)
+	})
+}
