@@ -1,7 +1,6 @@
 package message
 
 import (
-	"crypto/sha256"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/store"
@@ -15,34 +14,7 @@ const (
 	localRepeatDelay = 4 * time.Second
 	// maxMaydayRequests bounds the requests of one call of repeatBlockedMaydays, which ignore the request window.
 	maxMaydayRequests = 32
-	// maxRepeatKeys bounds inbox.repeatIDs. A mayday whose key is dropped may get a second repeat.
-	maxRepeatKeys = 4096
 )
-
-// repeatKey is the same for all repeats of one mayday, whose bodies name it.
-type repeatKey struct {
-	sender   Phone
-	sentAtMs int64
-	digest   [sha256.Size]byte
-}
-
-func getRepeatKey(repeat *Delivery) repeatKey {
-	return repeatKey{Phone{repeat.ID.Sender.ID, repeat.SenderPhone}, repeat.SentAt.UnixMilli(), sha256.Sum256(repeat.Body)}
-}
-
-// recordRepeat notes entry if it is a repeat.
-func (b *inbox) recordRepeat(entry *Delivery) {
-	if entry.IsRepeat {
-		b.repeatIDs.Set(getRepeatKey(entry), entry.ID)
-		b.repeatIDs.Trim(maxRepeatKeys, nil)
-	}
-}
-
-// hasEqualRepeat reports whether a recent entry, synced or not, differs from repeat only in its ID.
-func (b *inbox) hasEqualRepeat(repeat *Delivery) bool {
-	id := b.repeatIDs.Get(getRepeatKey(repeat))
-	return id != ID{} && b.contains(id)
-}
 
 // getLocalRepeatID returns an ID that follows original, in a stream of its own. The state of that stream shows that the repeat exists.
 func getLocalRepeatID(original ID) ID {

@@ -63,6 +63,27 @@ func TestRepeatsOfTheRecipientAndTheSenderMakeOneEntry(t *testing.T) {
 	require.Equal(t, []string{"repeat of " + mayday.String(), "1 (early)", "mayday (early)", "0", "1", "mayday"}, s.readBodies(1))
 }
 
+func TestRestartAfterManyEntriesCausesNoSecondRepeat(t *testing.T) {
+	s, first, mayday := storeMaydayBehindAPartition(t, 1)
+	s.Isolate(mesh.HandheldID(0))
+	s.Connect(mesh.DroneID(2), mesh.HandheldID(1))
+	s.restartWithoutContent(first) // the sender now repeats the mayday too
+	repeatBody := "repeat of " + mayday.String()
+	require.Equal(t, repeatBody, s.readBodies(1)[0])
+	for range recentDeliveryCount {
+		s.sendText(1, "local", 1)
+	}
+	s.Run(5 * time.Second)
+	s.restartHandheld(1, nil)
+	s.Connect(mesh.DroneID(2), mesh.HandheldID(0))
+	s.Run(10 * time.Second)
+	s.ConnectAll()
+	s.waitUntilIdle()
+	bodies := s.readBodies(1)
+	require.Contains(t, bodies, "mayday")
+	require.NotContains(t, bodies[1:], repeatBody)
+}
+
 func TestFullDiskRepeatsAMaydayBehindUrgentTextsThatDoNotFit(t *testing.T) {
 	for _, textCount := range []int{0, 2 * urgentPushRank} {
 		s := newFullReserveSwarm(t)

@@ -31,7 +31,7 @@ type inbox struct {
 	observers []func(Delivery)
 
 	inboxOrder
-	repeatIDs ordered.Map[repeatKey, ID] // of the latest repeats
+	repeats ordered.Map[repeatKey, takenRepeat] // the latest ones
 
 	retention
 	optionalReaders
@@ -62,6 +62,7 @@ func loadInbox(p *port, disk store.Store, tuning Tuning) (*inbox, error) {
 	b := &inbox{port: p, store: disk, tuning: tuning}
 	b.flushTimer.Fire = b.flushWrites
 	b.loadOrder()
+	b.loadRepeats()
 	b.loadRetention()
 	b.loadAllowances()
 	b.loadOptionalReaders()
@@ -140,7 +141,6 @@ func (b *inbox) appendDelivery(delivery Delivery, isUrgent bool, retryMayday fun
 	delivery.Cursor, delivery.ReceivedAt = b.nextCursor, time.UnixMilli(b.Clock.WallTime().UnixMilli())
 	delivery.previousCursor, b.appendedCursor = b.appendedCursor, delivery.Cursor
 	b.nextCursor++
-	b.recordRepeat(&delivery)
 	batch, entry := b.getQueuedBatch(), encodeDelivery(delivery, isUrgent)
 	entry.LeavesMaydayReserve = retryMayday == nil
 	if retryMayday != nil {
@@ -148,6 +148,7 @@ func (b *inbox) appendDelivery(delivery Delivery, isUrgent bool, retryMayday fun
 	}
 	batch.deliveries, batch.operations = append(batch.deliveries, delivery), append(batch.operations, entry)
 	batch.added, batch.isUrgent = batch.added.add(1, len(delivery.Body)), batch.isUrgent || isUrgent
+	b.storeRepeat(&delivery, batch)
 }
 
 // callWhenDurable calls callback once all that the inbox has taken is synced. If a write is refused first, callback is never called.
