@@ -101,6 +101,32 @@ func (l *Log) addSectors(ctx context.Context, sectors []client.Marker, operator 
 	return ids, len(added), l.applyPending(ctx)
 }
 
+// UpdateSectorDescriptions gives each existing sector the description of the first of sectors that has its UID and any
+// description. It returns the names of those that it has changed.
+func (l *Log) UpdateSectorDescriptions(ctx context.Context, sectors []client.Marker, operator string) (names []string, err error) {
+	l.tasks.sendMutex.Lock()
+	defer l.tasks.sendMutex.Unlock()
+	existing, err := l.listSectors(ctx)
+	if err != nil {
+		return nil, err
+	}
+	descriptions := map[string]string{}
+	for _, marker := range sectors {
+		descriptions[marker.UID] = cmp.Or(descriptions[marker.UID], marker.Remarks)
+	}
+	for _, record := range existing {
+		marker := record.GetMarker()
+		if description := descriptions[marker.UID]; description != "" && description != marker.Remarks {
+			marker.Remarks, marker.Operator = description, operator
+			if err := l.sendMarker(ctx, *marker); err != nil {
+				return names, fmt.Errorf("update the description of sector %q: %w", marker.Name, err)
+			}
+			names = append(names, marker.Name)
+		}
+	}
+	return names, l.applyPending(ctx)
+}
+
 // getUnassignedSector refuses a sector on which somebody is working.
 func (l *Log) getUnassignedSector(ctx context.Context, id string) (*fold.Incident, error) {
 	record, err := l.getCurrentIncident(ctx, id)

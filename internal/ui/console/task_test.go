@@ -63,6 +63,31 @@ func TestRepeatedRequestsAddNothingAndAnAssignedSectorStays(t *testing.T) {
 	})
 }
 
+func TestRepeatedImportUpdatesADescription(t *testing.T) {
+	runMission(t, func(m *mission) {
+		post, ring := m.nodes[firstPost], append(newSquare(0), newSquare(0)[0])
+		importFile := func(description string) sectorChange {
+			return postJSON[sectorChange](post, "sector-files", map[string]any{
+				"type": "Feature", "properties": map[string]any{"name": "North", "description": description},
+				"geometry": map[string]any{"type": "Polygon", "coordinates": []any{ring}},
+			}, http.StatusOK)
+		}
+		first := importFile("Dry")
+		require.Empty(m.t, first.Notes)
+		postJSON[fold.Task](post, "tasks", incident.TaskRequest{Incident: first.IDs[0], Assignee: "h1"}, http.StatusOK)
+		require.Equal(m.t, sectorChange{IDs: first.IDs, Notes: []string{"North has a new description."}}, importFile("Flooded"))
+		require.Empty(m.t, importFile("Flooded").Notes)
+		require.Empty(m.t, importFile("").Notes)
+		m.deliverAll()
+		for _, p := range []*commandPost{m.nodes[0], post} {
+			sectors := p.listIncidents("kind=sector&status=open")
+			require.Len(m.t, sectors, 1)
+			require.Equal(m.t, "Flooded", sectors[0].Text)
+		}
+		require.Equal(m.t, "Flooded", listTasks(m.nodes[1], new(""))[0].Marker.Remarks)
+	})
+}
+
 func TestOnlyAPostAssignsOrReleasesAndOnlyTheAssigneeAnswers(t *testing.T) {
 	runMission(t, func(m *mission) {
 		post, assignee, other := m.nodes[firstPost], m.nodes[1], m.nodes[2]

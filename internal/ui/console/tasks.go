@@ -79,8 +79,16 @@ func (c *Console) importSectors(request *http.Request) (change sectorChange, err
 		return change, fmt.Errorf("%w: %w", errBadRequest, err)
 	}
 	var sectors []client.Marker
+	operator := request.URL.Query().Get("operator")
 	if sectors, change.Notes, err = sector.ParseFile(file); err == nil {
-		change.IDs, change.AddedCount, err = c.config.Incidents.AddSectors(request.Context(), sectors, request.URL.Query().Get("operator"))
+		change.IDs, change.AddedCount, err = c.config.Incidents.AddSectors(request.Context(), sectors, operator)
+	}
+	if err != nil {
+		return change, err
+	}
+	names, err := c.config.Incidents.UpdateSectorDescriptions(request.Context(), sectors, operator)
+	for _, name := range names {
+		change.Notes = append(change.Notes, fmt.Sprintf("%s has a new description.", name))
 	}
 	return change, err
 }
