@@ -71,6 +71,33 @@ Seed 9601. The first run lasted 60 s. The emulator lagged by 28 and 64 ms at p99
 | Why the last were last | 47 were refused. Of the slowest 119 others, 44 waited for a grant, 33 for a processor and 26 for the second copy | 191 were refused as overloaded and 80 for a slow upload. Of the slowest 88 others, 63 waited for a grant and 14 for the second copy |
 | Messages | All delivered; p99 6.0 s | All delivered; p99 36 s |
 
+## At ada28941: with nearer partners and deferred recovery
+
+Seed 11001, the whole load for 30 s. The emulator lagged by 44 ms at p99.
+
+| | Real processes | Simulated |
+|---|---|---|
+| Jobs on time; a second | 95.2%; 288 | 97.6%; 295 |
+| Latency p50; against the limit on one drone | 505; 2.2 times | 392; 1.7 times |
+| Ended p50 / p90 / p99 / last: prepared and granted | 88 / 368 / 940 / 1,260 | 52 / 222 / 880 / 1,268 |
+| Uploaded | 178 / 530 / 1,134 / 1,486 | 130 / 371 / 1,077 / 1,550 |
+| Scanned | 450 / 858 / 1,389 / 1,825 | 353 / 694 / 1,273 / 1,777 |
+| And on two drones | 465 / 899 / 1,418 / 1,825 | 370 / 748 / 1,358 / 1,777 |
+| Result synced at the handheld | 490 / 965 / 1,492 / 2,822 | 387 / 778 / 1,385 / 2,196 |
+| The drones' mean latency: half of them, 90%, the last | 521, 732, 1,048 | 423, 613, 886 |
+| The fastest 90% of the jobs: preparing and waiting for a grant | 125 (25%) | 78 (19%) |
+| Sending | 115 (23%) | 97 (24%) |
+| Waiting for a processor | 83 (17%) | 59 (15%) |
+| Computing | 167 (34%) | 163 (41%) |
+| On the handheld's disk | 7 (1%) | 5 (1%) |
+| A drone scans, with verification | 74% | 77% |
+| Its mesh radio sends; senses a carrier | 1.2%; 54% | 1.3%; 55% |
+| Its third radio | 2.6%; 48% | 2.8%; 49% |
+| Why the last were last | 346 refused as overloaded and 91 for a slow upload. Of the slowest 87 others, 34 waited for a grant and 21 for a processor | 160 and 61. Of the slowest 89 others, 59 waited for a grant |
+| Messages | All delivered; p99 41 s | All delivered; p99 36 s |
+
+The table hardly differs from the one before. The changes since then bought stability, urgent latency and Europe's capacity, and almost no capacity on the wide channels.
+
 ## What stands in the way
 
 The typical job is within twice its limit. The p99 and the rate are not, and both for one reason: **the two wide channels carry about 210 Mbit/s, and the whole load needs about 235** ([measured here](scheduled-airtime.md)).
@@ -79,7 +106,8 @@ The jobs that come last wait for grants, which drones with a slow second copy wi
 | Lever | Evidence | State |
 |---|---|---|
 | Turns on the wide channels, which the first table suggested | They only equalled carrier sense, even with ideal nodes | A wrong guess. Removed |
-| Rate control falls back to 20 MHz, where a link is four times as loud | Forbidding that in a copy of the model cut the mesh's p99 from 8.9 to 2.5 s | A rate mask of nl80211 cannot exclude a width |
+| Rate control falls back to 20 MHz, where a link is four times as loud | Forbidding that in a copy of the model cut the mesh's p99 from 8.9 to 2.5 s | A rate mask of nl80211 cannot exclude a width. [Indirect rules](long-copies.md#what-did-not) gained nothing |
+| Routes converge on a few links of 1.6 km | Packets [wait there for up to 2.4 s](long-copies.md) | Open. It is the suspect for the single seeds that fail just above the capacity |
 | More overhearing | 40% of the uploads are overheard. [Forwarding 57% instead of 67%](overhearing.md) carried no more, because the late copies are those of isolated drones | Open |
 | A smaller upload | [The floor is about 4% lower](quantized-upload.md#the-coder) | Nothing left |
 | No second copy for a job whose result is ready as soon | It would remove an estimated 90% of the copies | Not built: P1 requires both drones to sync the input |

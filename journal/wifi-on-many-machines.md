@@ -42,3 +42,13 @@ That run broke no promise: 99.97% of the jobs were on time with a p99 of 1.04 s,
 
 **Questions.** Three checks need more than one host, because `peak.yaml` alone takes 26 of its 32 cores. Does `wifi.yaml` still match the simulator? Do holder sets survive real power cuts and a real partition at the peak load?
 Does `mass-mayday.yaml` meet its limits on real processes?
+
+19 machines with 124 cores ran commit ada28941 with seed 11001, seven of them only the air. During the first run, the hypervisor withheld 1 to 32% of their time.
+
+| Run | Result |
+|---|---|
+| `wifi.yaml` at its whole load, 30 s | 95.2% of the jobs on time against 97.6% in the simulator; message p99 41 s against 36 s; all delivered. Lag 44 ms, and 12 ms in the median process |
+| `peak.yaml`, 60 s, with two power cuts and a partition | No violation of P1 to P4. P5 fails, since the checker does not know of the partition. The three undelivered messages of 295,072 were never acknowledged. Lag 18 ms |
+| `mass-mayday.yaml` | Nothing lost, and the post's limit holds. The limits for all hands and for jobs do not. The handhelds' processes took 19 cores instead of 9, and the lag was 59 ms, so the run does not separate the protocol from its 50 handhelds in one process |
+
+1,000 drone processes were not run on this code.
