@@ -225,6 +225,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Measuring the streamed scan on one host](measurements-streaming.md)
 - [Measuring against the previous release on one host](measurements-one-host.md)
 - [Every reference scenario after late admission](release-measurements.md)
+- [Every scenario after the redesigns](format-5-measurements.md)
 
 ## Bugs
 
