@@ -115,8 +115,17 @@ func TestBackupOfADroneRestoresItsCopies(t *testing.T) {
 	require.Equal(t, expectedCount, awaitCopyCount(m.restoreInSecondMission(t, "d0.backup", "d0").startDrone(0)))
 }
 
+func TestBackupOfAnEarlierReleaseRestoresTheIncidentsAndTasksOfAPost(t *testing.T) {
+	m := openRecordedMission(t, "testdata/mission-format-5.tar.gz")
+	require.NoError(t, os.RemoveAll(m.getPath("data/h3")))
+	m.runSuccessfully("restore", "h3.backup", "data/h3")
+	m.startHandheld(3)
+	m.checkIncidents()
+	m.checkTasks()
+}
+
 func TestRestoreTakesACopiedDirectoryOfEveryFormatAndNamesItsDamage(t *testing.T) {
-	for format := 1; format <= 4; format++ {
+	for format := 1; format <= 5; format++ {
 		t.Run(fmt.Sprint("format ", format), func(t *testing.T) {
 			m := openRecordedMission(t, fmt.Sprintf("testdata/mission-format-%d.tar.gz", format))
 			require.NoError(t, exec.Command("cp", "-a", m.getPath("data/h0"), m.getPath("copy")).Run())

@@ -271,6 +271,21 @@ func (m *recordedMission) checkIncidents() {
 	}
 }
 
+// checkTasks requires that the command post h3 has the recorded tasks with their states.
+func (m *recordedMission) checkTasks() {
+	type taskList struct {
+		Tasks []struct {
+			ID, Title, Assignee, State string
+			Released                   bool
+		}
+	}
+	var actual taskList
+	expected := readRecord[taskList](m, "tasks.json")
+	require.GreaterOrEqual(m, len(expected.Tasks), 3)
+	require.NoError(m, json.Unmarshal(m.fetchOwnerBody("h3", "/v1/console/tasks"), &actual))
+	require.ElementsMatch(m, expected.Tasks, actual.Tasks)
+}
+
 // waitForRepairs returns once the command post h3 has completed two more comparisons of its mission log for each rescuer.
 // A comparison brings a rescuer the post's attestations of the incidents that it has imported itself.
 func (m *recordedMission) waitForRepairs() {
@@ -289,7 +304,7 @@ func (m *recordedMission) waitForRepairs() {
 }
 
 func TestMissionStoredByAnEarlierVersionOpensWhole(t *testing.T) {
-	for _, format := range []int{1, 2, 3, 4} {
+	for _, format := range []int{1, 2, 3, 4, 5} {
 		t.Run(fmt.Sprint("format ", format), func(t *testing.T) { checkRecordedMission(t, format) })
 	}
 }
@@ -327,6 +342,9 @@ func checkRecordedMission(t *testing.T, format int) {
 		m.waitForRepairs()
 		m.checkIncidents()
 		m.checkRescuerIncidents()
+	}
+	if format > 4 {
+		m.checkTasks()
 	}
 
 	for _, name := range []string{"finished-job.json", "refused-job.json"} {

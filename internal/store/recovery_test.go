@@ -171,7 +171,7 @@ func TestVersionOneFixtureIsReadable(t *testing.T) {
 }
 
 func TestUnknownVersionIsRefusedAndUntouched(t *testing.T) {
-	for version, hasValidChecksum := range map[byte]bool{6: true, 24: false} {
+	for version, hasValidChecksum := range map[byte]bool{store.FormatVersion + 1: true, 24: false} {
 		data := readVersionOneFixture(t)
 		for _, header := range [][]byte{data, data[512:]} {
 			header[8] = version

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Records the data directories of a mission that is killed with work in every state, for the upgrade test.
 # Usage: record-mission.sh RELEASED_SWARMNET IMAGE_WITH_A_PERSON OUTPUT.tar.gz STORE_FORMAT
-# The archives of formats 1 to 4 come from the binaries of the commits ac29d00, b029730, f086509 and f8f3d34d.
+# The archives of formats 1 to 5 come from the binaries of the commits ac29d00, b029730, f086509, f8f3d34d and 843f9177.
 # The keys in the archive belong to this test mission alone.
 set -euo pipefail
 swarmnet=$(realpath "$1") image=image.jpg output=$(realpath "$3") format=$4
@@ -70,6 +70,19 @@ if ((format >= 4)); then
 	send_response "$(jq -r .id urgent-message.json)" '"status":"acknowledged","text":"private answer"'
 	send_response "$(jq -r .id closed-message.json)" '"status":"closed"'
 	send_response "$(call_api h3 console/incidents | jq -r '.incidents[] | select(.kind == "survivor").id')" '"status":"assigned","assignee":"Bravo"'
+	if ((format >= 5)); then
+		# assign_sector NAME WEST ASSIGNEE prints the ID of the task.
+		assign_sector() {
+			local sector
+			sector=$(call_api h3 console/sectors -d "{\"name\":\"$1\",\"outline\":[[$2,-6.16],[$2,-6.15],[${2}5,-6.16]]}" | jq '.ids[0]')
+			call_api h3 console/tasks -d "{\"incident\":$sector,\"assignee\":\"$3\"}" | jq -r .id
+		}
+		answered=$(assign_sector North 35.75 Alpha) released=$(assign_sector South 35.76 Bravo)
+		assign_sector East 35.77 Bravo >/dev/null
+		sleep 1
+		call_api h0 "handhelds/h0/tasks/$answered" -d '{"state":"done"}' >/dev/null
+		call_api h3 "console/tasks/$released" -d '{"state":"released"}' >/dev/null
+	fi
 	sleep 2
 	for id in h0 h1; do call_api $id handhelds/$id/incidents >$id-incidents.json; done
 	token=$(jq -r .token second-pairing.json) call_api h1 handhelds/h1/incidents >phone-incidents.json
@@ -77,6 +90,12 @@ fi
 sleep 1
 call_api h3 console/incidents >incidents.json
 run_client h1 inbox | tail -n 1 >inbox.json
+backups=()
+if ((format >= 5)); then
+	call_api h3 console/tasks >tasks.json
+	SWARMNET_PROFILE=$directory/h3.profile "$swarmnet" backup h3.backup
+	backups=(h3.backup)
+fi
 
 # h0's jobs have their results in custody, and h1's their inputs. The drones die before those have run.
 signal_scans() { for id in d0 d1 d2; do kill "-$1" $(cat /proc/"${process_ids[$id]}"/task/*/children) 2>/dev/null || true; done; } # format 1 has no scan process
@@ -97,4 +116,4 @@ sleep 1
 kill -KILL "${process_ids[h0]}" "${process_ids[h1]}" "${process_ids[h3]}"
 wait 2>/dev/null || true
 rm data/*/api.token
-tar --owner=0 --group=0 -czf "$output" mission data image.jpg ./*.json
+tar --owner=0 --group=0 -czf "$output" mission data image.jpg ./*.json "${backups[@]}"

@@ -14,7 +14,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/store/files"
 )
 
-// Disk format, version 5; migration.go has the differences of versions 1 to 4. Fixed-width integers are
+// Disk format, version 6; migration.go has the differences of versions 1 to 5. Fixed-width integers are
 // little-endian and checksums are CRC-32C.
 //
 // A segment starts with two copies of its header, at offsets 0 and 512:
@@ -46,7 +46,7 @@ const (
 )
 
 // FormatVersion is the version that this package writes.
-const FormatVersion = 5
+const FormatVersion = 6
 
 // ErrUnknownVersion reports a store that was written in a later format.
 var ErrUnknownVersion = errors.New("unknown store format version")

@@ -12,7 +12,7 @@ import (
 // recycled them.
 const numberedVersion = 3
 
-// Version 4 has the layout of version 5, whose number only makes earlier releases refuse records that they would misread.
+// Versions 4 and 5 have the layout of version 6, whose number only makes earlier releases refuse records that they would misread.
 
 // The frames of versions 1 and 2 have only the offset and oldestSequence of frameHeader, no record count, no keys
 // of the previous frame, and no archivedFlag.
