@@ -79,7 +79,7 @@ func (o *Outbox) sendPosted() {
 			status, err := o.startMessage(posted.request, posted.options)
 			o.awaitQueued(status, err, posted.done)
 			if posted.isAwaited && status.State == message.Pending {
-				o.member.Store.Write(func(error) {}, store.Operation{Key: syncKey, Delete: true, SyncNow: true}) // SyncNow needs a callback
+				o.member.Store.Write(nil, store.Operation{Key: syncKey, Delete: true, SyncNow: true})
 			}
 		}
 		o.posted = slices.Clone(o.posted[len(batch):])

@@ -102,13 +102,13 @@ func (s *previewSource) loadPreview(ctx context.Context, frame int) []byte {
 	} else if slotIndex == 0 {
 		return preview
 	}
-	s.writes = append(s.writes, store.Operation{Key: s.slots[frame][0].key, Value: append(formatPreviewHeader(s.id, frame), preview...), Archive: true})
+	s.writes = append(s.writes, store.Operation{Key: s.slots[frame][0].key, Value: append(formatPreviewHeader(s.id, frame), preview...), Archive: true, StartsSync: true})
 	return preview
 }
 
 // storePreviews writes the previews that load has made.
 func (s *previewSource) storePreviews() {
 	if disk := s.handheld.member.Store; len(s.writes) > 0 && disk.GetFreeBytes() >= minFreeBytes {
-		disk.Write(func(error) {}, s.writes...) // a callback starts the sync; a lost preview harms no job
+		disk.Write(nil, s.writes...) // a lost preview harms no job
 	}
 }

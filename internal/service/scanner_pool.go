@@ -10,6 +10,7 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/realtime"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
+	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/store"
 )
 
@@ -165,7 +166,7 @@ func (s *Service) attachScanners() {
 	disk := s.handhelds[0].member.Store
 	pool.onExclusion = func(cause string) {
 		s.config.Loop.Post(func() {
-			disk.Write(func(error) {}, store.Operation{Key: exclusionKey, Value: []byte(cause), Delete: cause == "", UseReserve: true}) // the callback starts a sync
+			disk.Write(nil, store.Operation{Key: exclusionKey, Value: []byte(cause), Delete: cause == "", UseReserve: true, StartsSync: true})
 			detail := ""
 			if cause != "" {
 				detail = "this handheld scans no images itself: " + cause + "; replace it"
@@ -175,7 +176,7 @@ func (s *Service) attachScanners() {
 			}
 		})
 	}
-	if cause, err := disk.Get(exclusionKey); err == nil {
-		pool.excludeProcessor(string(cause))
+	if cause, isExcluded := job.ReadExclusion(disk, exclusionKey); isExcluded {
+		pool.excludeProcessor(cause)
 	}
 }

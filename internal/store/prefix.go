@@ -34,6 +34,8 @@ func (s *prefixStore) addPrefix(operations []Operation) []Operation {
 
 func (s *prefixStore) Get(key string) ([]byte, error) { return s.base.Get(s.prefix + key) }
 
+func (s *prefixStore) GetSynced(key string) ([]byte, error) { return s.base.GetSynced(s.prefix + key) }
+
 func (s *prefixStore) Prefetch(probe, done func()) { s.base.Prefetch(probe, done) }
 
 func (s *prefixStore) Read(keys KeyRange) iter.Seq2[Record, error] {

@@ -37,7 +37,15 @@ func getValue(state entry.Entry) ([]byte, error) {
 
 // Get implements Store.
 func (e *Engine) Get(key string) ([]byte, error) {
-	if item := e.findItem(key); item != nil {
+	if queued := e.queue.latest[key]; queued != nil {
+		return getValue(queued.Entry)
+	}
+	return e.GetSynced(key)
+}
+
+// GetSynced implements Store.
+func (e *Engine) GetSynced(key string) ([]byte, error) {
+	if item, _ := e.log.GetTable().Get(key); item != nil {
 		return getValue(item.Entry)
 	}
 	if !e.archive.HasRecords() {

@@ -32,6 +32,8 @@ type spaceBudget struct {
 	poolBytes int64
 	// exhaustedAtBytes is the lowest GetUsedBytes since the disk last had space. The reserves count from it.
 	exhaustedAtBytes int64
+
+	diskReserves, capacityReserves reserves
 }
 
 // takeSample returns the disk's free space. It may run on any goroutine.
@@ -79,36 +81,25 @@ func (b *spaceBudget) getFreeCapacity() int64 {
 	return b.engine.config.CapacityBytes - b.engine.GetUsedBytes()
 }
 
-// admitsWrite reports whether next, whose values have valueBytes, fits.
+// admitsWrite reports whether next, whose values have valueBytes, fits. If so, it charges next to its reserve.
 func (b *spaceBudget) admitsWrite(next *write, valueBytes int64) bool {
 	config, usedBytes, writableBytes := &b.engine.config, b.engine.GetUsedBytes(), b.getWritableBytes()
 	b.exhaustedAtBytes = min(b.exhaustedAtBytes, usedBytes)
 	if writableBytes > 0 {
 		b.exhaustedAtBytes = usedBytes + writableBytes
 	}
-	limitBytes := b.exhaustedAtBytes + next.getUsableReserve(config.SegmentBytes/diskReserveDivisor)
-	if !next.isBlocking {
-		limitBytes = min(limitBytes, config.CapacityBytes+next.getUsableReserve(config.CapacityBytes/capacityReserveDivisor))
-	}
+	b.diskReserves.setLevel(b.exhaustedAtBytes, usedBytes, config.SegmentBytes/diskReserveDivisor)
+	b.capacityReserves.setLevel(config.CapacityBytes, usedBytes, config.CapacityBytes/capacityReserveDivisor)
 	// An overwrite adds nothing, but needs space in the log.
 	isTooLarge := b.isBlocked() && valueBytes > config.SegmentBytes/8 || b.engine.log.IsDiskFull() && next.commitBytes > config.SegmentBytes ||
 		next.commitBytes > b.engine.log.GetCommitLimit() && valueBytes > 0 && !b.engine.log.CanPlace(next.items, b.getUnallocatedBytes)
-	return !isTooLarge && !b.isQueueFull(next.usesReserve || next.urgentCount > 0 || valueBytes == 0) && (next.growthBytes <= 0 || usedBytes+next.growthBytes <= limitBytes)
-}
-
-// getUsableReserve returns how far w may reach into the completion reserve and the urgent reserve, which each have reserveBytes.
-func (w *write) getUsableReserve(reserveBytes int64) int64 {
-	switch isUrgent := w.growthBytes <= w.urgentCount*(MaxUrgentBytes+urgentOverheadBytes); {
-	case isUrgent && w.leavesMaydayReserve:
-		return 2*reserveBytes - reserveBytes/2
-	case isUrgent && w.isIncoming:
-		return 2*reserveBytes - reserveBytes/4
-	case isUrgent:
-		return 2 * reserveBytes
-	case w.usesReserve:
-		return reserveBytes
+	if isTooLarge || b.isQueueFull(next.usesReserve || next.urgentCount > 0 || valueBytes == 0) ||
+		!b.diskReserves.admitsWrite(next) || !next.isBlocking && !b.capacityReserves.admitsWrite(next) {
+		return false
 	}
-	return 0
+	b.diskReserves.chargeWrite(next)
+	b.capacityReserves.chargeWrite(next)
+	return true
 }
 
 func (b *spaceBudget) isQueueFull(hasPriority bool) bool {

@@ -58,8 +58,8 @@ type Operation struct {
 	// Archive keeps the record out of memory; without it the record is resident. It replaces a resident
 	// record of the same key. Every later operation on the key must set it, deletions too.
 	Archive bool
-	// UseReserve lets the whole write use the completion reserve of a full store. It is meant for the
-	// records that finish accepted work, such as an outcome or a read cursor.
+	// UseReserve lets the whole write use the completion reserve of a full store, which no other write can take. It is
+	// meant for the records that finish accepted work, such as an outcome or a read cursor.
 	UseReserve bool
 	// IsUrgent lets the whole write use the urgent reserve, which no other write can take, if it adds at
 	// most MaxUrgentBytes for each such operation.
@@ -69,7 +69,9 @@ type Operation struct {
 	IsIncoming bool
 	// LeavesMaydayReserve keeps an urgent write out of the last half of that reserve, which leaves a quarter to incoming maydays.
 	LeavesMaydayReserve bool
-	// SyncNow commits the whole write without waiting for Config.SyncInterval. It costs a sync of its own.
+	// StartsSync makes the whole write start a sync although it has no callback.
+	StartsSync bool
+	// SyncNow is StartsSync that does not wait for Config.SyncInterval. It costs a sync of its own.
 	SyncNow bool
 	// IsLazy makes the whole write start no sync of its own, although it has a callback.
 	IsLazy bool
@@ -124,7 +126,8 @@ type Store interface {
 	// sync of its own and becomes durable within about a second. Deletions succeed on a full store.
 	//
 	// If a write with UseReserve and a nil done is refused, the store repeats it every second, without the keys that
-	// later writes have replaced. Any other write with a nil done must be one whose loss does no harm.
+	// later writes have replaced. Any other write with a nil done must be one whose loss does no harm. A done that
+	// is not nil takes over that duty, so it must handle the error; see Operation.StartsSync.
 	Write(done func(error), operations ...Operation)
 	// WriteBlocking is Write for a Migration: it blocks until operations are synced or refused, and ignores the
 	// capacity. It is called only while a node starts. After an error, that start must fail.
@@ -132,6 +135,8 @@ type Store interface {
 	// Get returns the value of the latest write to key, synced or not, which the caller must not modify.
 	// Only ErrNotFound means that there is none; the other errors are ErrCorrupt and ErrUnreadable.
 	Get(key string) ([]byte, error)
+	// GetSynced is Get without the writes that a power loss or a refusal can still undo. It is for what a client or a peer sees.
+	GetSynced(key string) ([]byte, error)
 	// Read returns the records of keys in order, resident and archived alike, as they are now or later.
 	// It does not access the disk; the iterator does, and may run on any goroutine.
 	//

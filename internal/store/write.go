@@ -86,6 +86,7 @@ func (e *Engine) Write(done func(error), operations ...Operation) {
 
 func (e *Engine) newWrite(done func(error), operations []Operation) (next write, syncsNow bool) {
 	next = write{items: make([]*wal.Item, len(operations)), done: done, isAwaited: done != nil, queuedAt: e.config.Scheduler.Now()}
+	isLazy := false
 	for index, operation := range operations {
 		item := &wal.Item{Entry: entry.Entry{Key: operation.Key, Value: operation.Value}, IsArchived: operation.Archive}
 		if operation.Delete {
@@ -98,9 +99,11 @@ func (e *Engine) newWrite(done func(error), operations []Operation) (next write,
 			next.urgentCount, next.isIncoming = next.urgentCount+1, next.isIncoming || operation.IsIncoming
 			next.leavesMaydayReserve = next.leavesMaydayReserve || operation.LeavesMaydayReserve
 		}
-		next.items[index], next.isAwaited = item, next.isAwaited && !operation.IsLazy
+		next.items[index], isLazy = item, isLazy || operation.IsLazy
+		next.isAwaited = next.isAwaited || operation.StartsSync || operation.SyncNow
 		next.usesReserve, syncsNow = next.usesReserve || operation.UseReserve, syncsNow || operation.SyncNow
 	}
+	next.isAwaited = next.isAwaited && !isLazy
 	return next, syncsNow
 }
 

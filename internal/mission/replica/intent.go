@@ -119,7 +119,7 @@ func (r *Replica) isOfSamePerson(t *transaction, sent *intent, other *event.Reco
 func (r *Replica) dropIntent(key string) {
 	if r.intents.byKey[key] != nil {
 		delete(r.intents.byKey, key)
-		r.config.Store.Write(func(error) {}, store.Operation{Key: key, Delete: true}) // a deletion needs no space
+		r.config.Store.Write(nil, store.Operation{Key: key, Delete: true, UseReserve: true, StartsSync: true})
 	}
 }
 

@@ -27,8 +27,8 @@ func (s *copyStore) findOrphans(deletions []store.Operation) {
 			}
 		}
 	}
-	marker := store.Operation{Key: damageKey, Delete: s.orphans.Len() == 0, UseReserve: true}
-	s.config.Store.Write(func(error) {}, append(deletions, marker)...) // the callback starts a sync
+	marker := store.Operation{Key: damageKey, Delete: s.orphans.Len() == 0, UseReserve: true, StartsSync: true}
+	s.config.Store.Write(nil, append(deletions, marker)...)
 }
 
 func (t *copyTable) resolveOrphan(c *Copy) {

@@ -66,8 +66,7 @@ func (o *correctionOutbox) addCorrection(c Correction) {
 	}
 	o.countEvent(correctionCounters[c.State])
 	o.holdCorrection(&heldCorrection{Correction: c, isStaged: true})
-	// A drone whose disk refuses the write still sends the correction for as long as it runs. The callback starts a sync.
-	o.config.Store.Write(func(error) {}, store.Operation{Key: c.getStagingKey(), Value: c.appendTo(nil), UseReserve: true})
+	o.config.Store.Write(nil, store.Operation{Key: c.getStagingKey(), Value: c.appendTo(nil), UseReserve: true, StartsSync: true})
 }
 
 // recoverResult keeps the result of t, which is removed without a committed outcome. The ledger must not take it, because

@@ -47,10 +47,23 @@ func newVerifier(s *scheduler) *verifier {
 	s.buildID = runner.GetBuildID()
 	v := &verifier{scheduler: s, runner: runner}
 	v.knownScanAt = s.getNow() + knownScanInterval
-	if cause, err := s.config.Store.Get(exclusionKey); err == nil {
-		v.setExclusion(string(cause))
+	if cause, isExcluded := ReadExclusion(s.config.Store, exclusionKey); isExcluded {
+		v.setExclusion(cause)
 	}
 	return v
+}
+
+// ReadExclusion returns the cause in the resident record key, which exists while a processor is excluded. A damaged record is not an absent one.
+func ReadExclusion(disk store.Store, key string) (cause string, isExcluded bool) {
+	for record, err := range disk.Read(store.KeyRange{Prefix: key, IsResidentOnly: true}) {
+		if record.Key == key && err != nil {
+			return "it was excluded before its restart, and the record of the cause is damaged", true
+		}
+		if record.Key == key {
+			return string(record.Value), true
+		}
+	}
+	return "", false
 }
 
 // advance runs in every tick, after the jobs have had their turn.
@@ -112,7 +125,7 @@ func (v *verifier) excludeSelf(cause string) {
 	v.setExclusion(cause)
 	v.countEvent("job_exclusions")
 	v.environment.Record(audit.Event{Kind: audit.Excluded})
-	v.config.Store.Write(func(error) {}, store.Operation{Key: exclusionKey, Value: []byte(cause), UseReserve: true}) // the callback starts a sync
+	v.config.Store.Write(nil, store.Operation{Key: exclusionKey, Value: []byte(cause), UseReserve: true, StartsSync: true})
 	for _, t := range v.queue {
 		v.stopExecution(t)
 		t.split = split{}

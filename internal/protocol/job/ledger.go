@@ -146,9 +146,9 @@ func (l *ledger) writeRecord(job *openJob, then func()) {
 func (l *ledger) discardJob(job *openJob) {
 	var deletions []store.Operation
 	for _, written := range job.getOperations(true) {
-		deletions = append(deletions, store.Operation{Key: written.Key, Delete: true, Archive: true})
+		deletions = append(deletions, store.Operation{Key: written.Key, Delete: true, Archive: true, UseReserve: true, StartsSync: true})
 	}
-	l.store.Write(func(error) {}, deletions...) // if they fail, the job stays refused
+	l.store.Write(nil, deletions...)
 	job.published = job.Status
 	l.open.Delete(job.ID)
 	delete(l.openByKey, job.IdempotencyKey)

@@ -134,7 +134,7 @@ func (w *Worker) beginDrain() {
 	for _, t := range w.queue {
 		w.scheduler.crashes.clearRunning(t)
 	}
-	w.config.Store.Write(func(error) {}, store.Operation{Key: crashPrefix, Delete: true}) // the callback starts a sync
+	w.config.Store.Write(nil, store.Operation{Key: crashPrefix, Delete: true, StartsSync: true})
 }
 
 // GetHeldJobCount returns the number of accepted, unfinished jobs whose holder is this drone.

@@ -53,7 +53,8 @@ func (b *inbox) chargeAllowances(delivery *Delivery, sizeBytes int) bool {
 	}
 	batch := b.getQueuedBatch()
 	for _, reader := range b.listReaders(*delivery) {
-		used := b.getUsedAllowance(reader).add(1, sizeBytes)
+		previous, used := b.allowances[reader], b.getUsedAllowance(reader).add(1, sizeBytes)
+		batch.rollbacks = append(batch.rollbacks, func() { b.allowances[reader] = previous })
 		b.allowances[reader] = allowance{used, b.nextCursor}
 		value := beginRecord().Size(used.messageCount).Size(used.sizeBytes).Uint(b.nextCursor)
 		batch.operations = append(batch.operations, store.Operation{Key: allowancePrefix + reader, Value: value})

@@ -56,6 +56,8 @@ type inboxBatch struct {
 	savedStreams   ordered.Map[mesh.Peer, streamState]
 	savedPositions ordered.Map[Phone, listPosition]
 	toggledEarly   []*earlyEntry
+	// rollbacks take back, in reverse order, every other change of memory that anticipates the write.
+	rollbacks []func()
 }
 
 func loadInbox(p *port, disk store.Store, tuning Tuning) (*inbox, error) {

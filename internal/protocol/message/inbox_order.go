@@ -203,6 +203,9 @@ func (b *inbox) restoreOrder(batch *inboxBatch) {
 			b.insertEarly(toggled)
 		}
 	}
+	for _, rollBack := range slices.Backward(batch.rollbacks) {
+		rollBack()
+	}
 }
 
 // holdEarly records, in the next write, that entry waits for its place in the list.

@@ -57,8 +57,13 @@ func (b *inbox) storeRepeat(entry *Delivery, batch *inboxBatch) {
 	key := getRepeatKey(entry)
 	value := appendID(beginRecord(), entry.ID).Text(key.sender.Callsign).Int(key.sentAtMs).Bytes(key.digest[:])
 	batch.operations = append(batch.operations, store.Operation{Key: formatKey(repeatKeyPrefix, entry.Cursor), Value: value})
+	batch.rollbacks = append(batch.rollbacks, func() { b.repeats.Delete(key) })
+	batch.callbacks = append(batch.callbacks, b.trimRepeats)
+}
+
+func (b *inbox) trimRepeats() {
 	b.repeats.Trim(maxRepeatKeys, func(_ repeatKey, oldest takenRepeat) {
-		batch.operations = append(batch.operations, store.Operation{Key: formatKey(repeatKeyPrefix, oldest.cursor), Delete: true})
+		b.store.Write(nil, store.Operation{Key: formatKey(repeatKeyPrefix, oldest.cursor), Delete: true})
 	})
 }
 

@@ -1,6 +1,7 @@
 package message
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -60,4 +61,39 @@ func TestMessagesOfARefusedInboxWriteAreDeliveredLater(t *testing.T) {
 	s.sendText(0, "later", 1)
 	s.waitUntilIdle()
 	require.Equal(t, append(bodies, "later"), s.readBodies(1))
+}
+
+// refuseNextInboxWrite runs take, whose inbox write the store of recipient refuses.
+func (s *swarm) refuseNextInboxWrite(recipient *testHandheld, take func()) {
+	recipient.inbox.store = fullStore{recipient.Store}
+	take()
+	s.Run(100 * time.Millisecond)
+	recipient.inbox.store = recipient.Store
+}
+
+func TestRepeatOfARefusedInboxWriteIsTakenAgain(t *testing.T) {
+	s := newSwarm(t, 1, 2, 2)
+	recipient, id := s.handhelds[1], ID{s.handhelds[0].port.Self, 1}
+	takeRepeat := func() {
+		recipient.receiver.appendArrival(&arrival{
+			summary: summary{id: id, isUrgent: true, isMayday: true}, delivery: Delivery{ID: id, Content: Content{Body: []byte("repeat"), IsRepeat: true}},
+		})
+	}
+	s.refuseNextInboxWrite(recipient, takeRepeat)
+	require.Empty(t, s.readBodies(1))
+	takeRepeat()
+	s.Run(time.Second)
+	require.Equal(t, []string{"repeat"}, s.readBodies(1))
+}
+
+func TestRefusedInboxWriteUsesNoAllowance(t *testing.T) {
+	s := newSwarm(t, 1, 2, 2)
+	s.waitForState(s.sendText(0, strings.Repeat("x", 1000), 1), Delivered)
+	recipient, delivery := s.handhelds[1], Delivery{ID: ID{s.handhelds[0].port.Self, 2}}
+	recipient.SetReaders(func(Delivery) []string { return []string{"", "Anna"} })
+	s.refuseNextInboxWrite(recipient, func() {
+		require.True(t, recipient.inbox.chargeAllowances(&delivery, 1000))
+		recipient.inbox.appendDelivery(delivery, false, nil)
+	})
+	require.True(t, recipient.inbox.hasAllowances(&delivery, 1000))
 }

@@ -37,19 +37,24 @@ type delayedWrite struct {
 }
 
 func (s *delayedStore) Write(done func(error), operations ...store.Operation) {
+	write, startsSync := &delayedWrite{done: done}, done != nil
 	for _, operation := range operations {
 		s.uncommittedBytes += int64(len(operation.Key) + len(operation.Value))
+		startsSync = startsSync || operation.StartsSync || operation.SyncNow
 	}
 	if done == nil {
 		s.Store.Write(nil, operations...)
+	} else {
+		s.unreported = append(s.unreported, write)
+		s.Store.Write(func(err error) {
+			write.err, write.isBaseSynced = err, true
+			s.reportWrites()
+		}, operations...)
+	}
+	if !startsSync {
 		return
 	}
-	write := &delayedWrite{done: done}
-	s.unreported, s.uncommitted = append(s.unreported, write), append(s.uncommitted, write)
-	s.Store.Write(func(err error) {
-		write.err, write.isBaseSynced = err, true
-		s.reportWrites()
-	}, operations...)
+	s.uncommitted = append(s.uncommitted, write)
 	if !s.isCommitting {
 		s.isCommitting = true
 		s.timeline.After(0, s.startCommit)
