@@ -164,6 +164,8 @@ type Detection struct {
 	Probability float64   `json:"probability,omitempty"` // see Person.Probability
 	Frame       int       `json:"frame,omitempty"`
 	Position    *Position `json:"position,omitempty"` // on the ground; nil if the image has no camera pose
+	Camera      *Position `json:"camera,omitempty"`   // of its frame; set only in a file of several frames, and only without Position
+	IsRepeat    bool      `json:"repeat,omitempty"`   // a more confident detection in another frame shows the same person
 	Track       *Track    `json:"track,omitempty"`    // set only in the result of a Video
 }
 

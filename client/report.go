@@ -70,13 +70,14 @@ func (r SurvivorReport) DescribePosition() string {
 	return "that of the sender's handheld"
 }
 
-// Person is one detection of a SurvivorReport.
+// Person is the most confident detection of one person in a SurvivorReport.
 type Person struct {
 	Confidence float64 `json:"confidence"`
 	// Probability is the calibrated chance that the detection is a person, or 0 if its job kind gives none.
 	Probability float64   `json:"probability,omitempty"`
 	Frame       int       `json:"frame,omitempty"`    // index within a file of several frames
 	Position    *Position `json:"position,omitempty"` // on the ground; nil if the image has no camera pose
+	Camera      *Position `json:"camera,omitempty"`   // replaces a nil Position where the report's position may be that of another frame or person
 	Crop        []byte    `json:"crop,omitempty"`     // JPEG
 }
 

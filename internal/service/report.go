@@ -126,12 +126,13 @@ func (r *Reporter) buildReport(final Job, result executor.Result, cached *cached
 	})
 }
 
-// getReportable returns the scan of a job, and whether it warrants a survivor report.
+// getReportable returns the scan of a job with one detection for each person, and whether it warrants a survivor report.
 func (r *Reporter) getReportable(final Job) (executor.Result, bool) {
 	if !final.ShouldReport || final.State != job.Succeeded && final.ReportRevision == 0 {
 		return executor.Result{}, false
 	}
 	result, err := r.service.config.Imaging.ParseResult(final.Kind, final.getReportedOutput())
+	result.Detections = result.ListPeople()
 	return result, err == nil && result.Verdict == executor.VerdictPeopleFound && len(result.Detections) > 0
 }
 

@@ -22,6 +22,8 @@ const (
 	maxCropCount = 40
 	// maxReportWarningBytes keeps a report within message.MaxBodyBytes whatever an external job kind returns.
 	maxReportWarningBytes = 2 << 10
+	// maxCameraTimeBytes does the same. It exceeds the length of any notation of a time.
+	maxCameraTimeBytes = 64
 	// maxSummaryBytes leaves room for a warning that the pictures are missing.
 	maxSummaryBytes = message.MaxBodyBytes - 256
 	// likelyProbability separates the reports whose crops travel first from the unlikely ones.
@@ -99,7 +101,7 @@ func (b reportBuilder) prepareReport(ctx context.Context) *preparedReport {
 			break
 		}
 	}
-	for len(encodeRecord(summary)) > maxSummaryBytes {
+	for len(summary.People) > 1 && len(encodeRecord(summary)) > maxSummaryBytes { // describeResult bounds all other fields
 		summary.People = summary.People[:len(summary.People)*9/10]
 	}
 	return report
@@ -151,19 +153,26 @@ func (b reportBuilder) encodeCrops(ctx context.Context, previews map[int]image.I
 func (b reportBuilder) describeResult() client.SurvivorReport {
 	report := client.SurvivorReport{
 		JobID: b.final.ID.String(), Kind: b.final.Kind, ImageName: b.final.Name, SubmittedBy: b.final.Phone, Batch: b.final.Batch,
-		DetectionCount: len(b.result.Detections), Confidence: b.result.Detections[0].Confidence, CapturedAt: b.result.CapturedAt,
-		CameraTime: b.result.CameraTime, ImageDigest: b.final.GetImageDigest(),
+		DetectionCount: len(b.result.Detections), Confidence: b.result.Detections[0].Confidence, ImageDigest: b.final.GetImageDigest(),
+	}
+	if _, err := b.result.CapturedAt.MarshalJSON(); err == nil { // the decoder accepts time zones that the encoder refuses
+		report.CapturedAt = b.result.CapturedAt
+	}
+	if len(b.result.CameraTime) <= maxCameraTimeBytes {
+		report.CameraTime = b.result.CameraTime
 	}
 	if b.final.State != job.Succeeded {
 		report.Warnings = []string{"recovered scan: the handheld had lost the outcome of this image, and may have reported it before"}
 	} else if b.final.ReportRevision > 0 {
 		report.Warnings = []string{"corrected scan: the drones gave different results for this image"}
 	}
+	if b.result.MayRepeatPeople() && slices.ContainsFunc(b.result.Detections, func(other thermal.Detection) bool { return other.Frame != b.result.Detections[0].Frame }) {
+		report.Warnings = append(report.Warnings, "several frames: a person without a ground position counts once in each frame")
+	}
 	warningBytes := 0
 	for _, warning := range b.result.Warnings {
-		warningBytes += len(warning) + 1
-		if warningBytes <= maxReportWarningBytes {
-			report.Warnings = append(report.Warnings, warning)
+		if warningBytes+len(warning) < maxReportWarningBytes {
+			report.Warnings, warningBytes = append(report.Warnings, warning), warningBytes+len(warning)+1
 		}
 	}
 	for _, detection := range b.result.Detections {
@@ -171,20 +180,31 @@ func (b reportBuilder) describeResult() client.SurvivorReport {
 		report.Probability = max(report.Probability, detection.Probability)
 		if position := (*client.Position)(detection.Position); position != nil && position.Validate() == nil {
 			person.Position = position
+		} else if b.result.FrameCount > 1 || b.result.Detections[0].Position != nil {
+			person.Camera = convertCamera(b.result.GetCamera(detection))
 		}
 		report.People = append(report.People, person)
 	}
-	var camera *client.Position
-	if position := b.result.Position; position != nil {
-		camera = &client.Position{Latitude: position.Latitude, Longitude: position.Longitude}
-	}
+	camera := convertCamera(b.result.Position)
 	switch {
 	case report.People[0].Position != nil:
 		report.Position, report.PositionSource = report.People[0].Position, client.PositionSourceGround
-	case camera != nil && camera.Validate() == nil:
+	case camera != nil:
 		report.Position, report.PositionSource = camera, client.PositionSourceImage
 	case b.final.Position != nil:
 		report.Position, report.PositionSource = b.final.Position, b.final.PositionSource
 	}
 	return report
+}
+
+// convertCamera returns nil for a nil or invalid position.
+func convertCamera(position *thermal.Position) *client.Position {
+	if position == nil {
+		return nil
+	}
+	camera := &client.Position{Latitude: position.Latitude, Longitude: position.Longitude}
+	if camera.Validate() != nil {
+		return nil
+	}
+	return camera
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"image/jpeg"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -64,4 +65,13 @@ func TestReportOfACrowdFitsAMessage(t *testing.T) {
 			require.NoError(t, err, test.count)
 		}
 	}
+}
+
+func TestReportFitsAMessageWhateverAnExternalKindReturns(t *testing.T) {
+	text := strings.Repeat("<", 9000)
+	result := executor.Result{Detections: []thermal.Detection{{XMax: 10, YMax: 20}}, Warnings: []string{text, "far view"}}
+	require.NoError(t, json.Unmarshal([]byte(`{"captured_at":"2026-01-01T00:00:00+24:00","camera_time":"`+text+`"}`), &result))
+	report := buildReport(t, result)
+	require.Len(t, report.People, 1)
+	require.Contains(t, report.Warnings, "far view")
 }

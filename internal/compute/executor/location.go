@@ -19,6 +19,9 @@ func (r *Result) locateDetections(getFrame func(index int) frameInfo) {
 		right, down := (detection.XMin+detection.XMax)/2/float64(r.Width)-0.5, (detection.YMin+detection.YMax)/2/float64(r.Height)-0.5
 		r.Detections[index].Position = frame.Camera.Locate(right, down*frame.getAspectRatio())
 		if r.Detections[index].Position == nil {
+			if r.FrameCount > 1 {
+				r.Detections[index].Camera = &frame.Camera.Position
+			}
 			r.AddWarning(unlocatedWarningPrefix + frame.Camera.ExplainMissingPosition())
 		}
 		for _, reason := range frame.Camera.Unverified {

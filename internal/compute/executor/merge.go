@@ -130,6 +130,9 @@ func (d Detector) buildResult(parts []findings) (Result, error) {
 	result.Warnings = image.listWarnings()
 	result.Verdict = image.decideVerdict(d.kind, len(result.Detections))
 	result.locateDetections(func(index int) frameInfo { return image.Frames[index] })
+	if d.kind == KindPerson {
+		result.markRepeats()
+	}
 	shownFrame := image.Frames[0]
 	if len(result.Detections) > 0 {
 		shownFrame = image.Frames[result.Detections[0].Frame]
@@ -183,20 +186,4 @@ func (i imageInfo) listWarnings() (warnings []string) {
 		}
 	}
 	return warnings
-}
-
-// truncateDetections drops the least confident detections that exceed MaxDetectionCount or job.MaxOutputBytes.
-func (r *Result) truncateDetections() error {
-	warnings, keptCount := r.Warnings, min(len(r.Detections), MaxDetectionCount)
-	for {
-		if keptCount < len(r.Detections) {
-			r.Detections = r.Detections[:keptCount]
-			r.Warnings = append(slices.Clip(warnings), fmt.Sprintf("only the %d most confident detections are listed", keptCount))
-		}
-		encoded, err := json.Marshal(r)
-		if err != nil || len(encoded) <= job.MaxOutputBytes || keptCount == 0 {
-			return err
-		}
-		keptCount = min(keptCount-1, keptCount*job.MaxOutputBytes/len(encoded))
-	}
 }

@@ -94,22 +94,23 @@ func getVerdict(kind string, detectionCount int, mayHaveMissed bool) Verdict {
 	return VerdictNobodyFound
 }
 
-// hasDistinctDetections reports whether each detection stands for all sightings of one person in a video.
-func (r Result) hasDistinctDetections() bool {
-	return !slices.ContainsFunc(r.Detections, func(detection thermal.Detection) bool { return detection.Track == nil || detection.Position == nil })
+// MayRepeatPeople reports whether ListPeople may have one person several times, because a frame gives no ground position.
+func (r Result) MayRepeatPeople() bool {
+	return r.FrameCount > 1 && slices.ContainsFunc(r.Detections, func(detection thermal.Detection) bool { return detection.Position == nil })
 }
 
 // GetSummary returns the verdict as a phrase for a rescuer.
 func (r Result) GetSummary() string {
 	countNoun := func(noun string) string {
-		if len(r.Detections) != 1 {
+		count := len(r.ListPeople())
+		if count != 1 {
 			noun += "s"
 		}
-		return fmt.Sprintf("%d %s", len(r.Detections), noun)
+		return fmt.Sprintf("%d %s", count, noun)
 	}
 	switch r.Verdict {
 	case VerdictPeopleFound:
-		if r.FrameCount > 1 && !r.hasDistinctDetections() { // one person may be in every frame
+		if r.MayRepeatPeople() {
 			return countNoun("sighting") + " of possible survivors"
 		}
 		return countNoun("possible survivor")

@@ -18,6 +18,10 @@ type Detection struct {
 	Frame int `json:"frame,omitempty"`
 	// Position is nil unless the file gives the camera's pose and optics, or a laser-ranged target.
 	Position *GroundPosition `json:"position,omitempty"`
+	// Camera is the camera's position in that frame. It is set only in a file with several frames, and only if Position is nil.
+	Camera *Position `json:"camera,omitempty"`
+	// IsRepeat reports that a more confident detection in another frame has the same person's ground position.
+	IsRepeat bool `json:"repeat,omitempty"`
 	// Track is set only in the result of a whole video.
 	Track *Track `json:"track,omitempty"`
 }

@@ -60,30 +60,6 @@ func (p *trackedPerson) computeMismatch(other *trackedPerson) float64 {
 	return math.Inf(1)
 }
 
-// matchSightings maps the sightings of one frame to distinct people, the nearest pairs first.
-func (t *tracker) matchSightings(sightings []*trackedPerson) map[*trackedPerson]*trackedPerson {
-	type pair struct {
-		sighting, person *trackedPerson
-		mismatch         float64
-	}
-	var pairs []pair
-	for _, sighting := range sightings {
-		for _, person := range t.people {
-			if mismatch := person.computeMismatch(sighting); mismatch <= 1 {
-				pairs = append(pairs, pair{sighting, person, mismatch})
-			}
-		}
-	}
-	slices.SortStableFunc(pairs, func(a, b pair) int { return cmp.Compare(a.mismatch, b.mismatch) })
-	matches, isTaken := map[*trackedPerson]*trackedPerson{}, map[*trackedPerson]bool{}
-	for _, candidate := range pairs {
-		if matches[candidate.sighting] == nil && !isTaken[candidate.person] {
-			matches[candidate.sighting], isTaken[candidate.person] = candidate.person, true
-		}
-	}
-	return matches
-}
-
 func (t *tracker) newSighting(detection thermal.Detection, result executor.Result) *trackedPerson {
 	center := geo.Point{X: (detection.XMin + detection.XMax) / float64(2*result.Width), Y: (detection.YMin + detection.YMax) / float64(2*result.Height)}
 	sighting := &trackedPerson{best: detection, view: &center}
@@ -112,9 +88,14 @@ func (t *tracker) addDetections(result executor.Result, frameIndex int, offsetS 
 		detection.Track = &thermal.Track{FirstS: offsetS, LastS: offsetS, SightingCount: 1, BestS: offsetS, Camera: result.Position}
 		sightings = append(sightings, t.newSighting(detection, result))
 	}
-	matches := t.matchSightings(sightings)
-	for _, sighting := range sightings {
-		person := cmp.Or(matches[sighting], sighting)
+	matches := thermal.MatchSightings(len(sightings), len(t.people), func(sightingIndex, personIndex int) float64 {
+		return t.people[personIndex].computeMismatch(sightings[sightingIndex])
+	})
+	for sightingIndex, sighting := range sightings {
+		person := sighting
+		if personIndex, isMatched := matches[sightingIndex]; isMatched {
+			person = t.people[personIndex]
+		}
 		person.sightings = append(person.sightings, Sighting{convertSeconds(offsetS), sighting.ground})
 		if person == sighting {
 			t.people = append(t.people, sighting)

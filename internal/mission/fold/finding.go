@@ -7,12 +7,13 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/mission/event"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 )
 
-// maxPeople bounds the people of one sighting.
-const maxPeople = 200
+// maxPeople bounds the people of one sighting. It admits all that a scan can list.
+const maxPeople = executor.MaxDetectionCount
 
 // member is a sighting with all that decides its finding.
 type member struct {
@@ -74,7 +75,10 @@ func (f *folder) newSighting(root *event.Record) Sighting {
 		ThumbnailAttachment: report.ThumbnailAttachment, CropsAttachment: report.CropsAttachment, CropCount: report.CropCount,
 	}
 	for index, detected := range listDetections(report) {
-		seen.People = append(seen.People, Person{Confidence: detected.Confidence, Probability: detected.Probability, Frame: detected.Frame, Position: getValidPosition(detected.Position)})
+		seen.People = append(seen.People, Person{
+			Confidence: detected.Confidence, Probability: detected.Probability, Frame: detected.Frame,
+			Position: getValidPosition(detected.Position), Camera: getValidPosition(detected.Camera),
+		})
 		if len(detected.Crop) > 0 {
 			seen.People[index].Picture = fmt.Sprintf("%s-%d", root.ID, index)
 		}

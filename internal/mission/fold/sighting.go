@@ -48,6 +48,7 @@ type Person struct {
 	Probability float64          `json:"probability,omitempty"`
 	Frame       int              `json:"frame,omitempty"`
 	Position    *client.Position `json:"position,omitempty"` // on the ground
+	Camera      *client.Position `json:"camera,omitempty"`   // see client.Person
 	Picture     string           `json:"picture,omitempty"`  // the ID of a crop that came within the report
 }
 
@@ -97,6 +98,21 @@ type Detection struct {
 type DistinctPerson struct {
 	Position   *client.Position // of the first detection, so that a chain of matches cannot drift; nil if it has none
 	Detections []Detection
+}
+
+// GetBestPosition returns the person's ground position, or else that of the camera in the person's own frame, or else
+// that of the sender. It never returns the position of another person or frame.
+func (p DistinctPerson) GetBestPosition() (position *client.Position, source string) {
+	first, seen := p.Detections[0], p.Detections[0].Sighting
+	switch {
+	case p.Position != nil:
+		return p.Position, client.PositionSourceGround
+	case first.Camera != nil:
+		return first.Camera, client.PositionSourceImage
+	case seen.PositionSource == client.PositionSourceGround, seen.PositionSource == client.PositionSourceImage && first.Frame != seen.People[0].Frame:
+		return nil, ""
+	}
+	return seen.Position, seen.PositionSource
 }
 
 // GetProbability combines the best detection of each independent view. A warm object misleads the detector

@@ -73,7 +73,7 @@ func (w *geoJSONWriter) Close() (err error) {
 	return err
 }
 
-// listFeatures returns a feature for the file, at its camera, and one for each detection and each footprint.
+// listFeatures returns a feature for the file, at its camera, and one for each person or hot spot and each footprint.
 func (r Row) listFeatures() []feature {
 	file := feature{"Feature", nil, map[string]any{"feature": "file", "detections": r.getDetections()}}
 	for _, field := range r.listFields() {
@@ -84,7 +84,9 @@ func (r Row) listFeatures() []feature {
 	}
 	features := []feature{file}
 	for _, detection := range r.getDetections() {
-		features = append(features, newDetectionFeature(detection, r.Result.Verdict, file.Geometry))
+		if !detection.IsRepeat {
+			features = append(features, newDetectionFeature(detection, r.Result.Verdict, r.Result.GetCamera(detection)))
+		}
 	}
 	for _, footprint := range r.getFootprints() {
 		outline := &geometry{"Polygon", [][][2]float64{listVertices(footprint)}}
@@ -99,8 +101,8 @@ func (r Row) listFeatures() []feature {
 }
 
 // newDetectionFeature places a detection that has no ground position at camera, which may be nil.
-func newDetectionFeature(detection thermal.Detection, verdict executor.Verdict, camera *geometry) feature {
-	result := feature{"Feature", camera, map[string]any{
+func newDetectionFeature(detection thermal.Detection, verdict executor.Verdict, camera *thermal.Position) feature {
+	result := feature{"Feature", nil, map[string]any{
 		"feature": "person", "confidence": detection.Confidence, "frame": detection.Frame,
 		"x_min": detection.XMin, "y_min": detection.YMin, "x_max": detection.XMax, "y_max": detection.YMax,
 	}}
@@ -112,17 +114,12 @@ func newDetectionFeature(detection thermal.Detection, verdict executor.Verdict, 
 	}
 	if track := detection.Track; track != nil {
 		maps.Copy(result.Properties, map[string]any{"best_s": track.BestS, "first_s": track.FirstS, "last_s": track.LastS, "sighting_count": track.SightingCount})
-		camera = nil // the camera of a video moves
-		if track.Camera != nil {
-			camera = &geometry{"Point", [2]float64{track.Camera.Longitude, track.Camera.Latitude}}
-		}
-		result.Geometry = camera
 	}
 	if ground := detection.Position; ground != nil {
 		result.Geometry = &geometry{"Point", [2]float64{ground.Longitude, ground.Latitude}}
 		maps.Copy(result.Properties, map[string]any{"position_source": "ground", "uncertainty_m": ground.UncertaintyM})
 	} else if camera != nil {
-		result.Properties["position_source"] = "camera"
+		result.Geometry, result.Properties["position_source"] = &geometry{"Point", [2]float64{camera.Longitude, camera.Latitude}}, "camera"
 	}
 	return result
 }

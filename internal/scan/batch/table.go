@@ -85,7 +85,7 @@ func (r Row) listFields() []field {
 		values["verdict"], values["warnings"] = string(result.Verdict), strings.Join(result.Warnings, " | ")
 		values["width"], values["height"], values["frame_count"] = result.Width, result.Height, max(result.FrameCount, 1)
 		if len(result.Detections) > 0 || result.Verdict == executor.VerdictNobodyFound || result.Verdict == executor.VerdictNoHotSpots {
-			values["detection_count"] = len(result.Detections)
+			values["detection_count"] = len(result.ListPeople())
 		}
 		if len(result.Detections) > 0 {
 			values["max_confidence"] = result.Detections[0].Confidence

@@ -56,6 +56,11 @@ func formatDetection(box thermal.Detection, hasFrames bool) string {
 		line += fmt.Sprintf(", on the ground within %.0f m of %.6f, %.6f", ground.UncertaintyM, ground.Latitude, ground.Longitude)
 	} else if box.Track != nil && box.Track.Camera != nil {
 		line += fmt.Sprintf(", camera at %.6f, %.6f", box.Track.Camera.Latitude, box.Track.Camera.Longitude)
+	} else if box.Camera != nil {
+		line += fmt.Sprintf(", camera at %.6f, %.6f", box.Camera.Latitude, box.Camera.Longitude)
+	}
+	if box.IsRepeat {
+		line += ", a person listed above"
 	}
 	return line
 }

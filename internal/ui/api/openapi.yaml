@@ -1177,6 +1177,8 @@ components:
         position: {$ref: "#/components/schemas/Position"}
         confidence: {type: number}
         probability: {type: number, description: The calibrated chance that the detection is a person.}
+        camera: {$ref: "#/components/schemas/Position"}
+        repeat: {type: boolean, description: A more confident detection in another frame shows the same person.}
         track: {$ref: "#/components/schemas/Track"}
     Track:
       type: object
@@ -1368,6 +1370,7 @@ components:
         frame: {type: integer}
         position: {$ref: "#/components/schemas/Position"}
         probability: {type: number, description: The calibrated chance that the detection is a person.}
+        camera: {$ref: "#/components/schemas/Position"}
         crop: {type: string, format: byte, description: "A JPEG. Present in a report of an earlier version, and with attachments=inline."}
     Marker:
       type: object
@@ -1492,7 +1495,7 @@ components:
           type: array
           items:
             type: object
-            properties: {confidence: {type: number}, probability: {type: number}, frame: {type: integer}, position: {$ref: "#/components/schemas/Position"}, picture: {type: string}}
+            properties: {confidence: {type: number}, probability: {type: number}, frame: {type: integer}, position: {$ref: "#/components/schemas/Position"}, camera: {$ref: "#/components/schemas/Position"}, picture: {type: string}}
         sent_at: {type: string, format: date-time}
         withdrawn_at: {type: string, format: date-time}
     ConsoleAction:

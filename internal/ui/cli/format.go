@@ -80,6 +80,11 @@ func formatJob(job client.Job) string {
 		}
 		if box.Position != nil {
 			line += "  at " + formatPosition(box.Position)
+		} else if box.Camera != nil {
+			line += "  camera at " + formatPosition(box.Camera)
+		}
+		if box.IsRepeat {
+			line += "  (a person listed above)"
 		}
 		lines = append(lines, line)
 	}
@@ -227,6 +232,8 @@ func formatReport(report *client.SurvivorReport) string {
 	for _, person := range report.People {
 		if person.Position != nil {
 			lines = append(lines, fmt.Sprintf("%3.0f%% at %s", 100*person.Confidence, formatPosition(person.Position)))
+		} else if person.Camera != nil {
+			lines = append(lines, fmt.Sprintf("%3.0f%% seen from a camera at %s", 100*person.Confidence, formatPosition(person.Camera)))
 		}
 	}
 	if report.Position == nil {

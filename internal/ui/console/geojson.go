@@ -115,13 +115,8 @@ func (c *Console) writeSearchFeatures(ctx context.Context, writer io.Writer, que
 
 // writePerson uses the position of the camera or the sender for a person without a ground position.
 func (w *featureWriter) writePerson(id string, record *fold.Incident, person fold.DistinctPerson) {
-	seen, position, source := person.Detections[0].Sighting, person.Position, client.PositionSourceGround
-	if position == nil {
-		position, source = seen.Position, seen.PositionSource
-	}
-	if person.Position == nil && source == client.PositionSourceGround { // it is another person's
-		position, source = nil, ""
-	}
+	seen := person.Detections[0].Sighting
+	position, source := person.GetBestPosition()
 	w.writeFeature(id, newPointGeometry(position), map[string]any{
 		"kind": "person", "incident": record.ID, "status": record.Status, "verdict": record.Verdict, "probability": person.GetProbability(),
 		"sighting_count": len(person.Detections), "callsign": seen.Callsign, "job_id": seen.JobID, "image_name": seen.ImageName,

@@ -71,7 +71,7 @@ interface Message<Data = any> extends Content<Data> {
 }
 
 interface Mayday { cancel?: boolean; except?: string[]; text?: string; position?: Position; position_source?: string }
-interface Person { confidence: number; probability?: number; frame?: number; position?: Position; picture?: string; track?: { best_s: number; job_id?: string } }
+interface Person { confidence: number; probability?: number; frame?: number; position?: Position; camera?: Position; repeat?: boolean; picture?: string; track?: { best_s: number; job_id?: string } }
 interface Point { x: number; y: number }
 interface Sender { sender: string; address: string; callsign: string; handheld?: string; team?: string }
 

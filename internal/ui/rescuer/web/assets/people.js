@@ -19,7 +19,7 @@ export const getProbability = ({ probability, confidence }) => probability ?? co
  */
 export function createPeople(people, createCrop, getDirection = () => "", noun = "Person") {
   const hasFrames = people.some(({ frame }) => frame);
-  const hasPositions = people.some(({ position }) => isPosition(position));
+  const hasPositions = people.some(({ position, camera }) => isPosition(position ?? camera));
   return createNode(`div.people.${hasPositions ? "located" : ""}`, {}, people.map((person, index) => {
     const crop = createCrop(person, index);
     const details = joinParts(formatProbabilityPercent(getProbability(person)), hasFrames && `frame ${(person.frame ?? 0) + 1}`, person.track && `at ${formatOffset(person.track.best_s)}`);
@@ -27,7 +27,7 @@ export function createPeople(people, createCrop, getDirection = () => "", noun =
       crop && createPictureButton("crop", crop, joinParts(`${noun} ${index + 1} of ${people.length}`, details, person.position && formatPosition(person.position))),
       createNode("figcaption", {},
         createNode("strong", {}, joinParts(details, getDirection(person.position))),
-        hasPositions && createCoordinates(person.position)));
+        !person.position && person.camera ? createLocation(person.camera, "image", getDirection(person.camera)) : hasPositions && createCoordinates(person.position)));
   }));
 }
 

@@ -48,7 +48,7 @@ export function createScanPictures(job, scan) {
       const frameLabel = (scan.frame_count ?? 1) > 1 && `Frame ${shownFrame + 1} of ${scan.frame_count}`;
       return [frameLabel && createNode("p.muted", {}, frameLabel), image && createPictureButton("scan", image, joinParts(job.name ?? "Scanned image", frameLabel))];
     }),
-    job.finding === "people" && createPeople(scan.detections, createCrop, getDirection),
+    job.finding === "people" && createPeople(scan.detections.filter(({ repeat }) => !repeat), createCrop, getDirection),
     job.finding === "hot_spots" && createPeople(scan.detections.slice(0, MAX_HOT_SPOT_CROPS), createCrop, getDirection, "Hot spot"),
   ];
 }
