@@ -51,3 +51,8 @@ func (s *RecordStore) VisitRecords(ctx context.Context, prefix string, visit fun
 func (s *RecordStore) WriteRecords(ctx context.Context, operations []store.Operation) error {
 	return s.handheld.runUntilDone(ctx, func(done func(error)) { s.member.Store.Write(done, operations...) })
 }
+
+// GetRestoreID is store.Store.GetRestoreID.
+func (s *RecordStore) GetRestoreID(ctx context.Context) ([]byte, error) {
+	return callOnLoop(ctx, s.service, func() ([]byte, error) { return s.member.Store.GetRestoreID(), nil })
+}

@@ -89,7 +89,7 @@ func (r *Reporter) reportOutcome(status job.Status) {
 		case final.IsReported:
 			r.handheld.Jobs.setDueFlag(status.IdempotencyKey, false)
 		default:
-			r.buildReport(final, result, cached, sentPictures, false)
+			r.sendUnlessLogged(final, func() { r.buildReport(final, result, cached, sentPictures, false) })
 		}
 	})
 }

@@ -76,7 +76,7 @@ type Event struct {
 	Clock uint64
 	// Scopes lists who may read the body. Only an assignment adds to them.
 	Scopes []Scope
-	// Key is the job ID of a sighting or a withdrawal, or the UID of a marker.
+	// Key is the job ID of a sighting or a withdrawal, the UID of a marker, or the Record.Origin of a mayday.
 	Key string
 	// Names lists the roots of a status event. A mayday or a cancellation names the latest earlier mayday of each of
 	// its author's runs, a position names the open roots that it follows, and a copy of a sighting names the original.

@@ -29,6 +29,11 @@ type Viewpoint struct {
 	ResolvePhone func(root *event.Record, phone string) string
 }
 
+// IsOwn reports whether id is Self, or a handheld that Self has replaced.
+func (v Viewpoint) IsOwn(id mesh.NodeID) bool {
+	return event.Intersects(v.Membership.Present, event.NewHandheldScope(id))
+}
+
 // folder indexes the events of one call of Fold. Its lists are in the order of event.Compare.
 type folder struct {
 	Viewpoint

@@ -52,6 +52,12 @@ func precedes(earlier, later message.ID, after []message.ID) bool {
 	})
 }
 
+// Follows reports whether m is known to have been sent after earlier.
+func (m MaydayMessage) Follows(earlier MaydayMessage) bool {
+	ids := event.ParseIDs(earlier.ID, m.ID)
+	return len(ids) == 2 && precedes(ids[0], ids[1], event.ParseIDs(m.After...))
+}
+
 // SortMaydays puts each person's later incident before an earlier one, which a command post may have reopened.
 // The others keep their indexes.
 func SortMaydays(records []*Incident) {
@@ -59,7 +65,7 @@ func SortMaydays(records []*Incident) {
 	for index, record := range records {
 		for _, other := range indexes[record.Address] {
 			listed, latest := getLast(records[other].Maydays), getLast(records[index].Maydays)
-			if ids := event.ParseIDs(listed.ID, latest.ID); records[index].IsOpen() && len(ids) == 2 && precedes(ids[0], ids[1], event.ParseIDs(latest.After...)) {
+			if records[index].IsOpen() && latest.Follows(listed) {
 				records[other], records[index] = records[index], records[other]
 			}
 		}

@@ -75,7 +75,8 @@ func (l *Log) followAssignments(ctx context.Context) (err error) {
 	var revokedNames []string
 	for _, id := range slices.Sorted(maps.Keys(l.assignments)) {
 		current := l.assignments[id]
-		if !self.IsRevoked && (current.roster != contacts || !current.dueAt.IsZero() && !time.Now().Before(current.dueAt)) {
+		mayAct := l.status.CatchUp.MayActOn(getLast(event.ParseIDs(current.record.GetDecidingAction().MessageID)))
+		if mayAct && !self.IsRevoked && (current.roster != contacts || !current.dueAt.IsZero() && !time.Now().Before(current.dueAt)) {
 			sendErr := errors.Join(l.reportUnpairedAssignee(ctx, contacts, current.record), l.updateAssignee(ctx, contacts, current))
 			if err = errors.Join(err, sendErr); sendErr == nil {
 				current.roster = contacts

@@ -203,7 +203,7 @@ func (l *Log) followChanges(ctx context.Context) {
 			l.index.changeCount++ // the console requests the image again
 			l.mutex.Unlock()
 		case <-maintenance:
-			maintenance, maintenanceErr = nil, errors.Join(l.trackPositions(ctx), l.followAssignments(ctx), l.followTasks(ctx), l.copyOwnMaydays(ctx), l.evictIncidents(ctx))
+			maintenance, maintenanceErr = nil, errors.Join(l.trackPositions(ctx), l.followAssignments(ctx), l.followTasks(ctx), l.repeatOverruledAnswers(ctx), l.copyOwnMaydays(ctx), l.evictIncidents(ctx))
 			l.writeChanges(ctx)
 		case <-ctx.Done():
 		}
@@ -217,7 +217,7 @@ func (l *Log) followChanges(ctx context.Context) {
 		case maintenance != nil:
 		case l.err != nil || l.status.Err != nil:
 			maintenance = time.After(retryDelay)
-		case len(l.unwritten) > 0 || l.tasks.isFollowUpDue:
+		case len(l.unwritten) > 0 || l.tasks.isFollowUpDue || l.tasks.isRepeatDue:
 			maintenance = time.After(writeDelay)
 		case len(l.tracker.records)+len(l.assignments) > 0 || l.revokedAssignees != nil || l.isEvicting():
 			maintenance = time.After(trackingInterval)
@@ -228,7 +228,7 @@ func (l *Log) followChanges(ctx context.Context) {
 // copyOwnMaydays acts once for each roster, on the latest mayday of each open incident of this handheld.
 func (l *Log) copyOwnMaydays(ctx context.Context) (err error) {
 	contacts := l.handheld.GetRoster()
-	if l.copiedRoster == contacts || l.handheld.GetContact().IsRevoked {
+	if l.copiedRoster == contacts || l.status.CatchUp.IsActive || l.handheld.GetContact().IsRevoked {
 		return nil
 	}
 	for _, record := range l.tracker.records {

@@ -34,6 +34,8 @@ type taskTable struct {
 	steps map[string][]fold.TaskStep // by TaskID
 	// isFollowUpDue is set if an assignee's copy of a marker may be outdated. It belongs to the goroutine of Run.
 	isFollowUpDue bool
+	// isRepeatDue is set, by that goroutine, if an own answer may be overruled; see repeatOverruledAnswers.
+	isRepeatDue bool
 	// sendMutex makes each change of a task or a sector see the previous one.
 	sendMutex sync.Mutex
 }
@@ -54,6 +56,7 @@ func (r *refold) storeTaskSteps(changed []*fold.Incident) {
 			encoded, _ := json.Marshal(step) // the fold admits only valid positions and times
 			r.put(taskPrefix+step.MessageID, encoded)
 			r.index.changeCount++
+			r.tasks.isRepeatDue = r.tasks.isRepeatDue || r.viewpoint.IsOwn(step.SenderID)
 		}
 	}
 	r.tasks.isFollowUpDue = r.tasks.isFollowUpDue || len(r.tasks.steps) > 0 && slices.ContainsFunc(changed, (*fold.Incident).IsMarker)
@@ -76,6 +79,7 @@ func (l *Log) loadTaskSteps(ctx context.Context) error {
 	if err == nil && r.pendingIDs != nil {
 		err = r.run()
 	}
+	l.tasks.isRepeatDue = len(l.tasks.steps) > 0
 	return err
 }
 
@@ -104,9 +108,14 @@ func (l *Log) ListTasks(ctx context.Context, person *roster.Contact) ([]*fold.Ta
 	if person != nil {
 		reader, isSelected = person.Phone, newAddressMatcher(l.handheld.GetRoster(), *person)
 	}
+	return l.listTasks(ctx, isSelected, reader, func(e *entry) bool { return e.isVisibleTo(reader) })
+}
+
+// listTasks returns the tasks whose assignees' addresses isSelected accepts, with the texts that reader may see.
+func (l *Log) listTasks(ctx context.Context, isSelected func(string) bool, reader string, isVisible func(*entry) bool) ([]*fold.Task, error) {
 	var assigned []*entry
 	l.visitResidentEntries(func(e *entry) {
-		if e.isAssigned && e.isOpen() && e.isVisibleTo(reader) && isSelected(e.assigneeAddress) {
+		if e.isAssigned && e.isOpen() && isVisible(e) && isSelected(e.assigneeAddress) {
 			assigned = append(assigned, e)
 		}
 	})
@@ -246,7 +255,7 @@ func (l *Log) AnswerTask(ctx context.Context, person *roster.Contact, id string,
 		return nil, err
 	case isRelease && task.Marker == nil:
 		return nil, fmt.Errorf("%w: the assignee of a %s is released with a response", message.ErrInvalidRequest, task.Kind)
-	case isRelease && task.IsReleased, task.State == answer.State && !task.IsOutdated:
+	case isRelease && task.IsReleased, task.State == answer.State && !task.IsOutdated && l.isCurrent(getLast(task.Steps)):
 		return task, nil
 	case !isRelease && !task.IsOpen():
 		return nil, fmt.Errorf("%w: the task has ended", ErrChanged)
@@ -268,8 +277,13 @@ func isLaterEdit(marker *client.Marker, copied client.Marker) bool {
 // followTasks sends the assignees of a marker its later versions. Every command post does, so none has to outlast a task.
 func (l *Log) followTasks(ctx context.Context) (err error) {
 	self := l.handheld.GetContact()
+	isPostponed := false
 	if l.tasks.isFollowUpDue && self.IsCommandPost && !self.IsRevoked {
 		for _, task := range slices.DeleteFunc(l.listMarkerTasks(), func(task *fold.Task) bool { return task.IsReleased }) {
+			if !l.status.CatchUp.MayActOn(event.ParseIDs(task.ID)[0]) {
+				isPostponed = true
+				continue
+			}
 			record, taskErr := l.GetIncident(ctx, "", task.IncidentID)
 			if taskErr == nil && isLaterEdit(copyMarker(record), *task.Marker) {
 				_, taskErr = l.sendTaskChange(ctx, "", task.AssigneeAddress, fold.TaskChange{TaskID: task.ID, State: fold.TaskUpdated, Marker: copyMarker(record)})
@@ -279,6 +293,6 @@ func (l *Log) followTasks(ctx context.Context) (err error) {
 			}
 		}
 	}
-	l.tasks.isFollowUpDue = err != nil
+	l.tasks.isFollowUpDue = err != nil || isPostponed
 	return err
 }

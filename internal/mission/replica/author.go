@@ -86,6 +86,9 @@ func (r *Replica) Prepare(request message.Request, options Options) (message.Req
 	switch e.Kind {
 	case event.KindMayday, event.KindCancellation:
 		r.prepareMayday(t, &e, &request, options)
+		if e.Kind == event.KindMayday {
+			e.Key = options.Origin
+		}
 	case event.KindMarker:
 		addField(&request, "version", e.Clock)
 	}

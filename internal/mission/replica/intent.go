@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"slices"
 	"time"
 
@@ -21,8 +22,8 @@ import (
 const (
 	// intentPrefix is followed by the kind of an event, a slash and its phone. The value is the intent of a mayday in JSON.
 	intentPrefix = "mission/intent/"
-	// caughtUpKey holds the store's restore ID at the first complete comparison with a command post.
-	caughtUpKey = "mission/caught-up"
+	// streamIntentPrefix is followed by the sender of a task's step or of an action. The value is an intent; see CatchUp.IsNew.
+	streamIntentPrefix = intentPrefix + "stream/"
 )
 
 // intent describes a person's latest mayday, or latest cancellation of all maydays.
@@ -46,8 +47,7 @@ type intent struct {
 type intentTable struct {
 	byKey map[string]*intent
 	// maydayIDs holds the maydays of this run. A peer supplies one again after disk damage.
-	maydayIDs  map[message.ID]bool
-	isCaughtUp bool
+	maydayIDs map[message.ID]bool
 }
 
 func getIntentKey(kind event.Kind, phone string) string {
@@ -57,12 +57,12 @@ func getIntentKey(kind event.Kind, phone string) string {
 // recoverIntents ignores the intents of a backup, because a restore shows that later events may exist.
 func (r *Replica) recoverIntents() {
 	restoreID := r.config.Store.GetRestoreID()
-	caughtUpID, err := r.config.Store.Get(caughtUpKey)
-	r.intents = intentTable{map[string]*intent{}, map[message.ID]bool{}, err == nil && bytes.Equal(caughtUpID, restoreID)}
+	r.intents = intentTable{map[string]*intent{}, map[message.ID]bool{}}
 	for record, err := range r.config.Store.Read(store.KeyRange{Prefix: intentPrefix, IsResidentOnly: true}) {
 		recovered := &intent{}
-		if err == nil && !r.intents.isCaughtUp && json.Unmarshal(record.Value, recovered) == nil && bytes.Equal(recovered.RestoreID, restoreID) {
+		if err == nil && !r.catchUp.isCaughtUp && json.Unmarshal(record.Value, recovered) == nil && bytes.Equal(recovered.RestoreID, restoreID) {
 			r.intents.byKey[record.Key], r.author.lastClock = recovered, max(r.author.lastClock, recovered.Clock)
+			r.catchUp.addStream(recovered.ID.Sender)
 		} else if record.Key != "" {
 			r.unwritten.Set(record.Key, store.Operation{Key: record.Key, Delete: true})
 		}
@@ -73,7 +73,11 @@ func (r *Replica) recoverIntents() {
 func (r *Replica) recordIntent(record *event.Record, request message.Request, options Options) (operations []store.Operation) {
 	maydayKey := getIntentKey(event.KindMayday, record.Phone)
 	added := &intent{ID: record.ID, PairedID: *options.PairedID, Clock: record.Clock, SentAt: fold.GetValidTime(record.SentAt), RestoreID: r.config.Store.GetRestoreID()}
+	r.catchUp.addStream(record.ID.Sender)
 	switch latest := r.intents.byKey[maydayKey]; {
+	case (record.Kind == event.KindTask || record.Kind == event.KindAction) && !r.catchUp.isCaughtUp:
+		key := fmt.Sprintf("%s%x", streamIntentPrefix, uint64(record.ID.Sender.Incarnation))
+		return []store.Operation{{Key: key, Value: encodeJSON(intent{ID: record.ID, RestoreID: added.RestoreID}), IsUrgent: request.Urgent}}
 	case record.Kind == event.KindMayday:
 		var mayday client.Mayday
 		_ = json.Unmarshal(record.Body, &mayday) // event.Describe has decoded it
@@ -90,23 +94,12 @@ func (r *Replica) recordIntent(record *event.Record, request message.Request, op
 		return nil
 	}
 	key := getIntentKey(record.Kind, record.Phone)
-	if r.intents.byKey[key] = added; r.intents.isCaughtUp {
+	if r.intents.byKey[key] = added; r.catchUp.isCaughtUp {
 		return nil
 	} else if record.Kind == event.KindCancellation {
 		return operations
 	}
 	return append(operations, store.Operation{Key: key, Value: encodeJSON(added), IsUrgent: request.Urgent})
-}
-
-// markCaughtUp follows each complete comparison with a command post.
-func (r *Replica) markCaughtUp() {
-	if r.intents.isCaughtUp {
-		return
-	}
-	r.intents.isCaughtUp = true
-	r.enqueue(input{apply: func(t *transaction) {
-		t.writes.Set(caughtUpKey, store.Operation{Key: caughtUpKey, Value: append([]byte{}, r.config.Store.GetRestoreID()...)})
-	}})
 }
 
 // isOfSamePerson reports whether the person of sent is the author of other, which has the same callsign.

@@ -70,6 +70,7 @@ func (r *Replica) startRepair() {
 	tick = func() {
 		r.config.After(idleInterval, tick)
 		r.scheduleRounds()
+		r.advanceCatchUp()
 		r.advanceSessions()
 	}
 	r.config.After(idleInterval, tick)
@@ -271,15 +272,13 @@ func (r *Replica) shouldDefer() bool {
 func (r *Replica) endSession(ended *session) {
 	p := &r.repair
 	p.sessions.Delete(ended.peer)
+	r.recordComparison(ended)
 	posts := r.config.GetRoster().ListCommandPosts()
 	index := slices.Index(posts, ended.peer)
 	switch {
 	case !ended.hasFailed:
 		r.config.Environment.Counters["mission_repairs"]++
 		p.hasPostAnswered = p.hasPostAnswered || index >= 0
-		if index >= 0 || r.isPost(r.self) {
-			r.markCaughtUp()
-		}
 	case index >= 0 && !p.hasPostAnswered && !r.isPost(r.self):
 		r.schedule(posts[(index+1)%len(posts)], r.getRoundInterval()/6)
 		fallthrough

@@ -84,6 +84,7 @@ type Status struct {
 	Err              error  // why it has some events only in memory
 	ExcessBytes      int64  // that the subscriber should free with Evict
 	IsFull           bool   // it defers new events
+	CatchUp          CatchUp
 }
 
 // AwaitStatus calls done once the subscriber has been told of every event that the replica has been given, or a read fails.
@@ -95,7 +96,7 @@ func (r *Replica) AwaitStatus(done func(Status, error)) {
 		}
 		isDone = true
 		status := Status{InboxCursor: r.receivedCursor, LostCount: r.scrub.lostCount, Err: r.writeErr, ExcessBytes: r.getExcessBytes(), IsFull: r.isFull()}
-		if len(r.queue) > 0 {
+		if status.CatchUp = r.GetCatchUp(); len(r.queue) > 0 {
 			status.InboxCursor = r.queue[0].priorCursor
 		}
 		for _, pending := range r.author.pending.All() {
@@ -153,6 +154,7 @@ type Replica struct {
 	members   membershipCache
 	author    author
 	intents   intentTable
+	catchUp   catchUpState
 	repair    repairer
 	scrub     scrubber
 	retention retention
@@ -162,6 +164,7 @@ type Replica struct {
 func New(config Config) *Replica {
 	r := &Replica{config: config, self: config.Environment.Self.ID}
 	r.sets = newSetTable(config.Store)
+	r.recoverCatchUp()
 	r.recoverIntents()
 	if value, err := config.Store.Get(cursorKey); err == nil {
 		reader := wire.NewReader(value)
@@ -339,6 +342,7 @@ func (r *Replica) commit(t *transaction) {
 			r.unwrittenChanges = append(r.unwrittenChanges, change)
 		}
 		r.config.Environment.Counters["mission_events"]++
+		r.detectLostEvent(step)
 		r.scheduleFollowUp(step, t)
 		r.handlePairing(step)
 		r.completeCancellation(step, t)

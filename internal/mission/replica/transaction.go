@@ -237,6 +237,9 @@ func (t *transaction) addEvent(step *input) {
 		t.deferredCount++
 		return
 	case stored == nil:
+		if added.Kind == event.KindMayday && added.Origin == "" && r.GetViewpoint().IsOwn(added.GetAuthor()) {
+			added.Origin = added.Key
+		}
 		if added.Cursor == 0 {
 			added.Cursor = t.lastCursor + 1
 		}

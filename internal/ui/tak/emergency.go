@@ -1,6 +1,7 @@
 package tak
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -37,8 +38,12 @@ type alert struct {
 	Text     string           `json:"text"`
 	Position *client.Position `json:"position,omitempty"`
 	DeviceID string           `json:"device_id,omitempty"` // see session.getDeviceID
-	// Origin is that of the latest mayday that named the alert: a device's ID, a slash and a random text.
+	// Origin is that of the latest mayday that named the alert: a device's ID, a slash and more; see newOrigin.
 	Origin string `json:"origin,omitempty"`
+	// Digest stands in for the UID of an alert that is known only from its mayday; see adoptLostAlerts.
+	Digest string `json:"digest,omitempty"`
+	// RestoreID is that of the store when the device sent the alert. One from a backup may have ended since.
+	RestoreID []byte `json:"restore_id,omitempty"`
 	// IsMigrated marks an alert of format 3, whose first maydays have no origin.
 	IsMigrated bool `json:"migrated,omitempty"`
 }
@@ -48,6 +53,12 @@ func (a alert) isNamedBy(mayday fold.MaydayMessage) bool {
 		return a.IsMigrated && strings.Contains(mayday.Text, a.Text)
 	}
 	return mayday.Origin == a.Origin
+}
+
+// repeats reports whether the mayday of earlier is known to say all that a does.
+func (a alert) repeats(earlier alert) bool {
+	isVerified := a.UID == earlier.UID && bytes.Equal(a.RestoreID, earlier.RestoreID)
+	return isVerified && a.Text == earlier.Text && (a.Position == nil || !fold.HasMoved(earlier.Position, a.Position))
 }
 
 // alertSet holds a gateway's alerts across connections and restarts. A handheld has one mayday, which
@@ -100,6 +111,7 @@ func newEmergencyState(stored []alert, open []*fold.Incident) emergencyState {
 	}
 	state := emergencyState{isOpen: len(open) > 0}
 	state.alerts = slices.DeleteFunc(slices.Clone(stored), func(known alert) bool { return !slices.ContainsFunc(maydays, known.isNamedBy) })
+	state.alerts = adoptLostAlerts(state.alerts, maydays)
 	for _, mayday := range maydays {
 		if mayday.IsAllHands && mayday.Position != nil {
 			state.located = &mayday
@@ -117,13 +129,13 @@ func newEmergencyState(stored []alert, open []*fold.Incident) emergencyState {
 
 // applyAlert raises, updates or cancels changed, and reports whether that needs a message.
 func (e *emergencyState) applyAlert(changed alert, isCancel bool) bool {
-	index := slices.IndexFunc(e.alerts, func(active alert) bool { return active.UID == changed.UID })
+	index := slices.IndexFunc(e.alerts, func(active alert) bool { return active.UID == changed.UID || active.Digest == digestUID(changed.UID) })
 	switch {
 	case isCancel && index >= 0:
 		e.alerts = slices.Delete(e.alerts, index, index+1)
 	case isCancel: // the emergency tool also cancels an alert that this gateway has no record of
 		return len(e.alerts) == 0 && e.other == nil && e.directedIDs == nil && strings.HasSuffix(changed.UID, emergencyUIDSuffix)
-	case index >= 0 && e.alerts[index].Text == changed.Text && (changed.Position == nil || !fold.HasMoved(e.alerts[index].Position, changed.Position)):
+	case index >= 0 && changed.repeats(e.alerts[index]):
 		return false
 	case index >= 0:
 		changed.IsMigrated = e.alerts[index].IsMigrated
@@ -146,7 +158,9 @@ func (e *emergencyState) buildMayday(ended alert) client.Mayday {
 	var mayday client.Mayday
 	var texts []string
 	for _, active := range alerts {
-		texts = append(texts, active.Text)
+		if active.UID != "" || !slices.Contains(texts, active.Text) { // adopted alerts have the text of their whole mayday
+			texts = append(texts, active.Text)
+		}
 		// An alert of the emergency tool has the rescuer's own position, whereas a geofence alert may be about anything.
 		if mayday.Position == nil || active.Position != nil && strings.HasSuffix(active.UID, emergencyUIDSuffix) {
 			mayday.Position = active.Position
@@ -200,6 +214,9 @@ func (s *session) relayEmergency(ctx context.Context, received *event) (err erro
 			return err
 		}
 	}
+	if changed.RestoreID, err = s.handheld.Records.GetRestoreID(ctx); err != nil {
+		return err
+	}
 	s.alerts.mutex.Lock()
 	defer s.alerts.mutex.Unlock()
 	stored, err := s.alerts.loadAlerts(ctx, s.handheld)
@@ -213,10 +230,13 @@ func (s *session) relayEmergency(ctx context.Context, received *event) (err erro
 	} else if err != nil { // without the log, no alert counts as ended or as a repetition
 		state.alerts = slices.DeleteFunc(slices.Clone(stored), func(known alert) bool { return known.UID == changed.UID })
 	}
-	if !state.applyAlert(changed, isCancel) || isCancel && !state.isOpen && time.Since(s.alerts.cancelledAt) < repeatInterval {
+	switch isChanged := state.applyAlert(changed, isCancel); {
+	case !isChanged && isCancel && (state.other != nil || state.directedIDs != nil) && strings.HasSuffix(changed.UID, emergencyUIDSuffix):
+		return s.writeEvent(newNotice(rand.Text(), otherMaydayNotice))
+	case !isChanged || isCancel && !state.isOpen && time.Since(s.alerts.cancelledAt) < repeatInterval:
 		return nil
 	}
-	mayday, origin := state.buildMayday(changed), changed.DeviceID+"/"+rand.Text()
+	mayday, origin := state.buildMayday(changed), newOrigin(changed.DeviceID, state.alerts)
 	if present, positionErr := s.handheld.GetReportedPosition(ctx); positionErr == nil {
 		mayday.Position = state.refreshPosition(mayday.Position, changed, present)
 	}

@@ -148,7 +148,7 @@ func (m *mapState) cancelOwnAlerts(ctx context.Context, ended *fold.Incident) er
 	s, previousOrigin := m.session, m.cancelledOrigin
 	alerts, err := s.alerts.loadAlerts(ctx, s.handheld)
 	for _, raised := range alerts {
-		if err == nil && s.isOrigin(raised.DeviceID) && raised.Origin != previousOrigin && slices.ContainsFunc(ended.Maydays, raised.isNamedBy) {
+		if err == nil && raised.UID != "" && s.isOrigin(raised.DeviceID) && raised.Origin != previousOrigin && slices.ContainsFunc(ended.Maydays, raised.isNamedBy) {
 			cancellation := newEmergency(s.handheld.GetContact(), &client.Mayday{Cancel: true}, time.Now())
 			cancellation.UID, m.cancelledOrigin = raised.UID, raised.Origin
 			err = s.writeEvent(cancellation)

@@ -77,6 +77,8 @@ type Options struct {
 	ScanCoreCount int
 	// StoreBytes is the capacity of the store that all nodes share. Zero selects the default.
 	StoreBytes int64
+	// Uncovered is the callsign of a handheld that starts without coverage, or is empty.
+	Uncovered string
 }
 
 // Swarm is three drones and four handhelds that all hear each other, with an HTTP API.
@@ -93,6 +95,9 @@ type Swarm struct {
 	stop      func()
 	authority *identity.Authority
 	keyrings  []*identity.Keyring
+
+	disks         map[mesh.NodeID]store.Store
+	replacedDisks map[mesh.NodeID]*replacedDisk
 }
 
 // switchedRadio is a radio that drops all packets while it is off.
@@ -117,6 +122,7 @@ func (r *switchedRadio) Poll(receive func(radio.Packet)) {
 // Start returns a swarm whose handhelds all have coverage. It stops when the test ends.
 func Start(t testing.TB, options Options) *Swarm {
 	s := &Swarm{Options: options, t: t, directory: t.TempDir(), stop: func() {}}
+	s.disks, s.replacedDisks = map[mesh.NodeID]store.Store{}, map[mesh.NodeID]*replacedDisk{}
 	t.Cleanup(func() { s.stop() })
 	s.Restart()
 	return s
@@ -152,7 +158,9 @@ func (s *Swarm) RestartAfter(editStore func(directory string) error) {
 		require.NoError(s.t, closeNodes())
 	}
 	for _, member := range s.Service.GetHandhelds() {
-		s.waitForDroneCount(member, 3)
+		if member.GetContact().Callsign != s.Options.Uncovered {
+			s.waitForDroneCount(member, 3)
+		}
 	}
 }
 
@@ -169,7 +177,8 @@ func (s *Swarm) addNodes() (closeNodes func() error) {
 		keyring, err := mission.NewKeyring(device.ID)
 		require.NoError(s.t, err)
 		s.keyrings = append(s.keyrings, keyring)
-		s.addNode(nodes, nodes.NewNodeConfig(device.ID, keyring, store.WithPrefix(log, device.ID.String()+"/")))
+		s.addNode(nodes, nodes.NewNodeConfig(device.ID, keyring, s.prepareDisk(device.ID, store.WithPrefix(log, device.ID.String()+"/"))))
+		s.radios[device.ID].isOff = s.Options.Uncovered != "" && device.Callsign == s.Options.Uncovered
 	}
 	scanners := service.NewScannerPool(s.Options.ScanCoreCount, func(scanner *executor.LocalScanner) {
 		if drawDefect := s.Options.DrawDefect; drawDefect != nil {
