@@ -154,9 +154,9 @@ func (r Reader) AcknowledgeInbox(ctx context.Context, cursor uint64) error {
 // acknowledgeCursor ignores the cursor of a disk that was rolled back.
 func (i *Inbox) acknowledgeCursor(ctx context.Context, reader string, cursor uint64) error {
 	return i.handheld.runUntilDone(ctx, func(done func(error)) {
-		hasGap := false
-		i.member.Store.Prefetch(func() { _, hasGap = i.member.Messages.ResolveCursor(reader, cursor) }, func() {
-			if !hasGap {
+		isIssued := false
+		i.member.Store.Prefetch(func() { isIssued = i.member.Messages.IsCursorIssued(cursor) }, func() {
+			if isIssued {
 				i.member.Messages.Acknowledge(reader, cursor)
 			}
 			done(nil)

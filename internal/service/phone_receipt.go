@@ -87,7 +87,7 @@ func (u User) sendPhoneReceipts(ctx context.Context, lastCursor uint64, state cl
 	}
 	entries, err := readOnLoop(ctx, u.Handheld, func() (iter.Seq2[message.Delivery, error], error) {
 		readCursor := u.member.Messages.GetReadCursor(u.Phone)
-		if _, hasGap := u.member.Messages.ResolveCursor(u.Phone, lastCursor); hasGap || lastCursor <= readCursor {
+		if lastCursor <= readCursor || !u.member.Messages.IsCursorIssued(lastCursor) {
 			return nil, nil
 		}
 		return u.member.Messages.SelectInbox(readCursor+1, false), nil

@@ -48,6 +48,8 @@ type Phone struct {
 	PersonID uint64 `json:"person_id,omitempty"`
 	// IsRenumbered is set if the person has had another holder's callsign before this one.
 	IsRenumbered bool `json:"is_renumbered,omitempty"`
+	// AwaitsPairing is set if a restore or damage has unpaired the phone. A full inbox waits for it until the owner revokes it.
+	AwaitsPairing bool `json:"awaits_pairing,omitempty"`
 
 	contactedAt atomic.Pointer[time.Time] // of the latest request in this run
 	// session ends when the token is revoked or replaced.
@@ -119,7 +121,7 @@ func sortPhones(phones iter.Seq[*Phone]) []*Phone {
 // If callsign has been used on this handheld, the phone gets it, and with it that person's messages, only with
 // isSamePerson. Otherwise it gets a numbered callsign, such as "Anna-2".
 func (r *PhoneRegistry) PairPhone(ctx context.Context, callsign string, isSamePerson bool) (*Phone, string, error) {
-	if !isSamePerson && r.isPaired(callsign) {
+	if !isSamePerson && r.findReadingPhone(callsign) != nil {
 		if err := r.RevokePhone(ctx, callsign); err != nil && !errors.Is(err, ErrNotFound) {
 			return nil, "", err
 		}
@@ -180,11 +182,13 @@ func (r *PhoneRegistry) validateCallsign(callsign string) error {
 func (r *PhoneRegistry) RevokePhone(ctx context.Context, callsign string) error {
 	var revoked *Phone
 	err := r.changePhone(ctx, func() (*Phone, error) {
-		paired := (*r.phones.Load())[identity.FoldCallsign(callsign)]
+		paired := r.findReadingPhone(callsign)
 		if paired == nil {
 			return nil, fmt.Errorf("phone %q %w on %s", callsign, ErrNotFound, r.member.ID)
 		}
-		revoked = r.newRevokedPhone(paired)
+		if revoked = r.newRevokedPhone(paired); paired.AwaitsPairing {
+			revoked.LastCursor = paired.LastCursor
+		}
 		return revoked, nil
 	})
 	if err != nil {
@@ -286,11 +290,12 @@ func (r *PhoneRegistry) recoverPhones() {
 		if err := cmp.Or(err, json.Unmarshal(record.Value, phone)); err != nil {
 			// Its messages stay private until the callsign is paired again.
 			r.service.config.Logger.Warn("the record of a phone is lost; pair it again", "callsign", name, "error", err)
-			phone = &Phone{Callsign: name, LastCursor: math.MaxUint64, PersonID: event.UnidentifiedPerson}
+			phone = &Phone{Callsign: name, LastCursor: math.MaxUint64, PersonID: event.UnidentifiedPerson, AwaitsPairing: true}
 		}
 		r.setPhone(name, phone)
 	}
 	r.unpairRestoredPhones()
 	r.member.Messages.SetReaders(r.handheld.Inbox.listReaders)
+	r.member.Messages.SetFormerReaders(r.handheld.Inbox.listFormerReaders)
 	r.member.Messages.ObserveInbox(r.handheld.Inbox.notifyUnpaired)
 }

@@ -18,6 +18,7 @@ func (r *PhoneRegistry) unpairRestoredPhones() {
 	operations := []store.Operation{acknowledgement}
 	for _, paired := range r.ListPhones() {
 		name, revoked := identity.FoldCallsign(paired.Callsign), r.newRevokedPhone(paired)
+		revoked.AwaitsPairing = true
 		r.setPhone(name, revoked)
 		operations = append(operations, store.Operation{Key: phonePrefix + name, Value: encodeRecord(revoked)})
 	}

@@ -79,7 +79,9 @@ type Messages interface {
 	SetLossNoticeBuilder(message.NoticeBuilder)
 	SetRepeatBuilder(message.RepeatBuilder)
 	ResolveCursor(reader string, after uint64) (cursor uint64, hasGap bool)
+	IsCursorIssued(cursor uint64) bool
 	SetReaders(func(message.Delivery) []string)
+	SetFormerReaders(func(message.Delivery) []string)
 	SetOptionalReaders(listReaders func(message.Delivery) []string, hasBodyCopy func(message.Delivery) bool)
 	Acknowledge(reader string, cursor uint64)
 	GetReadCursor(reader string) uint64

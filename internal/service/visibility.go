@@ -67,7 +67,7 @@ func (i *Inbox) listReaders(delivery message.Delivery) (readers []string) {
 		return append(readers, slices.Compact(addressees)...)
 	}
 	users, optional := []User{{i.handheld, ""}}, i.listOptionalReaders(delivery)
-	for _, phone := range i.handheld.Phones.ListPhones() {
+	for _, phone := range i.handheld.Phones.listReadingPhones() {
 		users = append(users, User{i.handheld, phone.Callsign})
 	}
 	for _, user := range users {
@@ -83,7 +83,7 @@ func (i *Inbox) listReaders(delivery message.Delivery) (readers []string) {
 func (i *Inbox) listOptionalReaders(delivery message.Delivery) (readers []string) {
 	isReport := delivery.ContentType == client.ContentTypeSurvivor && (len(delivery.Body) > 0 || delivery.IsCompacted)
 	if i.hasLog && isReport && i.handheld.GetContact().IsCommandPost && i.ListAddressees(delivery) == nil {
-		for _, phone := range i.handheld.Phones.ListPhones() {
+		for _, phone := range i.handheld.Phones.listReadingPhones() {
 			readers = append(readers, phone.Callsign)
 		}
 	}

@@ -220,10 +220,14 @@ func (e *Endpoint) ResolveCursor(reader string, after uint64) (cursor uint64, ha
 	return e.inbox.resolveCursor(reader, after)
 }
 
+// IsCursorIssued reports whether cursor belongs to this disk, even if entries after it are deleted. Only such a cursor may be acknowledged.
+func (e *Endpoint) IsCursorIssued(cursor uint64) bool { return e.inbox.isIssued(cursor) }
+
 // SetReaders sets the function that names the readers of an entry, and is called again whenever its results
 // change. A full inbox deletes an entry once all of them have acknowledged it. The default is one reader, "".
 func (e *Endpoint) SetReaders(listReaders func(Delivery) []string) {
-	e.inbox.listReaders, e.inbox.scannedCursor = listReaders, 0
+	e.inbox.listReaders = listReaders
+	e.inbox.scannedCursor, e.inbox.frontierCursor, e.inbox.purgedCursor = 0, 0, 0
 }
 
 // Acknowledge records that reader has had its entries up to cursor. A reader from NameReader acknowledges for its person too.

@@ -35,6 +35,7 @@ type inbox struct {
 
 	retention
 	optionalReaders
+	formerReaders
 	cursorRuns
 	lastCursor     uint64 // of the newest synced entry
 	nextCursor     uint64
@@ -68,6 +69,7 @@ func loadInbox(p *port, disk store.Store, tuning Tuning) (*inbox, error) {
 	b.loadRetention()
 	b.loadAllowances()
 	b.loadOptionalReaders()
+	b.loadFormerReaders()
 	hasTotals, entryCount := b.retained != usage{}, 0
 	for record, err := range disk.Read(store.KeyRange{Prefix: deliveryPrefix, IsDescending: true}) {
 		if errors.Is(err, store.ErrUnreadable) {

@@ -77,7 +77,7 @@ func (b *inbox) acknowledgeCursor(reader string, cursor uint64) {
 	}
 	if previous := b.readCursors[reader]; previous < cursor && cursor <= b.lastCursor {
 		b.readCursors[reader], b.scannedCursor = cursor, min(b.scannedCursor, previous)
-		b.frontierCursor = min(b.frontierCursor, previous)
+		b.frontierCursor, b.purgedCursor = min(b.frontierCursor, previous), min(b.purgedCursor, previous)
 		b.store.Write(nil, store.Operation{Key: readPrefix + reader, Value: beginRecord().Uint(cursor), UseReserve: true})
 	}
 }
@@ -157,6 +157,7 @@ func (b *inbox) evictAcknowledged(incoming usage) bool {
 		b.frontierCursor = max(b.frontierCursor, b.compactedCursor)
 		b.evictAfter(&b.frontierCursor, hasSpace)
 	}
+	b.purgeCompacted(unusedBytes)
 	return hasSpace()
 }
 
@@ -190,22 +191,38 @@ func (b *inbox) evictAfter(scannedCursor *uint64, hasSpace func() bool) {
 			b.retained = b.retained.add(-1, -len(entry.Body))
 			b.keepIfEarly(entry, record.Value)
 		}
-		if !b.awaitsOptionalReader(entry) {
-			b.evictedCursor, deletions = max(b.evictedCursor, entry.Cursor), append(deletions, store.Operation{Key: record.Key, Delete: true, Archive: true})
+		if !b.awaitsOptionalReader(entry) && len(b.listUnacknowledged(b.listFormerReaders(entry), entry)) == 0 {
+			deletions = append(deletions, b.deleteEntry(entry, record))
 		} else if !entry.IsCompacted {
-			compactions = append(compactions, b.compactEntry(entry))
+			compactions, b.purgedCursor = append(compactions, b.compactEntry(entry)), min(b.purgedCursor, entry.Cursor-1)
 		}
 	}
 	if len(compactions) > 0 {
 		b.Counters["message_inbox_compactions"] += uint64(len(compactions))
-		compacted := store.Operation{Key: compactedKey, Value: beginRecord().Uint(b.compactedCursor), UseReserve: true}
-		b.store.Write(nil, append(compactions, encodeTotals(b.retained, b.lastCursor), compacted)...)
+		b.store.Write(nil, append(compactions, encodeTotals(b.retained, b.lastCursor), b.encodeCompacted())...)
 	}
-	if len(deletions) > 0 {
-		// The deletions are a write of their own, because a full store never refuses that.
-		b.Counters["message_inbox_evictions"] += uint64(len(deletions))
-		evicted := store.Operation{Key: evictedKey, Value: beginRecord().Uint(b.evictedCursor), UseReserve: true}
-		b.store.Write(nil, encodeTotals(b.retained, b.lastCursor), evicted)
-		b.store.Write(nil, deletions...)
+	b.writeDeletions(deletions)
+}
+
+// deleteEntry returns the operation that deletes record, whose value is entry.
+func (b *inbox) deleteEntry(entry Delivery, record store.Record) store.Operation {
+	b.evictedCursor = max(b.evictedCursor, entry.Cursor)
+	if entry.IsCompacted {
+		b.compactedBytes = max(0, b.compactedBytes-len(record.Value)) // formats 1 to 5 did not count theirs
 	}
+	return store.Operation{Key: record.Key, Delete: true, Archive: true}
+}
+
+// writeDeletions applies the results of deleteEntry, after the records that tell readers of them.
+func (b *inbox) writeDeletions(deletions []store.Operation, missed ...store.Operation) {
+	if len(deletions) == 0 {
+		return
+	}
+	b.Counters["message_inbox_evictions"] += uint64(len(deletions))
+	records := append(missed, encodeTotals(b.retained, b.lastCursor), store.Operation{Key: evictedKey, Value: beginRecord().Uint(b.evictedCursor), UseReserve: true})
+	if b.compactedCursor > 0 {
+		records = append(records, b.encodeCompacted())
+	}
+	b.store.Write(nil, records...)
+	b.store.Write(nil, deletions...) // a write of their own, because a full store never refuses that
 }

@@ -17,11 +17,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
-	"github.com/vuhara/swarmnet/internal/node/host"
 	"github.com/vuhara/swarmnet/internal/protocol/attachment"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
-	"github.com/vuhara/swarmnet/internal/store"
-	"github.com/vuhara/swarmnet/internal/store/backup"
 	"github.com/vuhara/swarmnet/internal/testbed/live/inprocess"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata"
 )
@@ -137,12 +134,7 @@ func TestRestoreUnpairsThePhonesOfItsBackupOnly(t *testing.T) {
 	f := newFixture(t, inprocess.Options{})
 	phone := f.pairPhone("h0", "Maria")
 	deliverContent(t, f.Connect(inprocess.CommandPost), "Maria@h0", client.Content{Text: "private"})
-	f.RestartAfter(func(directory string) error {
-		fileSystem, err := host.OpenDirectory(directory)
-		require.NoError(t, err)
-		_, err = backup.AdoptCopy(store.Config{FileSystem: fileSystem, Entropy: rand.NewChaCha8([32]byte{})}, false, &backup.Summary{})
-		return err
-	})
+	f.restoreHandhelds()
 	require.Equal(t, http.StatusUnauthorized, f.sendRequest("GET", own, "", "Authorization", "Bearer "+phone.Token).status)
 	require.Empty(t, listInbox(t, f.Connect(inprocess.Alpha1)))
 	other := f.pairPhone("h0", "José")
