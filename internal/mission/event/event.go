@@ -114,7 +114,9 @@ type Record struct {
 	// The remaining fields are local, and no other handheld learns them.
 	ReceivedAt time.Time
 	RepeatedAt time.Time // the sending time of the repeat that brought a mayday
-	Cursor     uint64    // ascends with each arrival, and is at least the cursor of the inbox at the time
+	Cursor     uint64    // ascends with each arrival, by delivery or by repair, and is at least InboxCursor
+	// InboxCursor is that of the delivery that brought the event, or else follows the inbox's last one at the time.
+	InboxCursor uint64
 	// IsAddressed is set if its own message has brought it. This handheld may read it even if its roster does not show that yet.
 	IsAddressed bool
 	Origin      string // names the gateway's client that caused an own event

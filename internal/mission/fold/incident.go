@@ -95,7 +95,7 @@ type Incident struct {
 	ReceivedAt time.Time `json:"received_at"`
 	EndedAt    time.Time `json:"ended_at,omitzero"`    // when the cancellation or the withdrawal arrived
 	RepeatedAt time.Time `json:"repeated_at,omitzero"` // the latest of those of Maydays
-	Cursor     uint64    `json:"cursor"`               // the highest event.Record.Cursor of its roots, actions and ends
+	Cursor     uint64    `json:"cursor"`               // the highest event.Record.Cursor of its roots, actions and ends; a log may raise it
 	Revision   uint64    `json:"revision"`             // ascends with every change of the log; the fold leaves it zero
 	// Batch is set in a grouped listing if the incident stands for several. It is not stored.
 	Batch *Batch `json:"batch,omitempty"`

@@ -121,6 +121,7 @@ type Log struct {
 	viewpoint    fold.Viewpoint
 	foldedScopes []event.Scope  // the Membership.Past with which refoldTeamDependents last ran
 	copiedRoster *roster.Roster // with which copyOwnMaydays last succeeded
+	shownCursor  uint64         // at least the highest fold.Incident.Cursor that a query can have returned
 	writeErr     error
 	tracker      positionTracker
 	assignments  assignmentTable

@@ -45,7 +45,7 @@ func (l *Log) refreshViewpoint() {
 
 // resolvePhone implements fold.Viewpoint.ResolvePhone.
 func (l *Log) resolvePhone(root *event.Record, phone string) string {
-	delivery := message.Delivery{Cursor: root.Cursor, Content: message.Content{RecipientPhones: []message.Phone{{Handheld: l.viewpoint.Self, Callsign: phone}}}}
+	delivery := message.Delivery{Cursor: root.InboxCursor, Content: message.Content{RecipientPhones: []message.Phone{{Handheld: l.viewpoint.Self, Callsign: phone}}}}
 	if root.Kind == event.KindMayday && root.IsAddressed { // the owner stands in for a phone that is not paired, except on a new disk
 		delivery.ContentType = client.ContentTypeMayday
 	}
@@ -239,7 +239,9 @@ func (r *refold) listChanges() (changed, removed []*fold.Incident) {
 	}
 	for _, record := range current {
 		previous := r.previous[record.ID]
-		r.keepReportedPosition(record, previous)
+		if r.keepReportedPosition(record, previous); previous != nil {
+			record.Cursor = max(record.Cursor, previous.Cursor) // see assignCursors
+		}
 		if isCurrent[record.ID] = true; previous == nil || !isSameIncident(previous, record) {
 			changed = append(changed, record)
 		}
@@ -274,6 +276,7 @@ func (r *refold) commit() error {
 		return err
 	}
 	dependentIDs := fold.ListTeamDependents(r.viewpoint, slices.Collect(maps.Values(r.events)))
+	r.assignCursors(changed)
 	r.mutex.Lock()
 	for _, id := range dependentIDs {
 		r.put(teamDependentPrefix+id.String(), []byte{})
@@ -318,8 +321,7 @@ func (r *refold) storeIncident(record *fold.Incident, pages pageSet) {
 	r.index.changeCount++
 	record.Revision = r.index.changeCount
 	added := newEntry(record, r.viewpoint)
-	if previous := r.previous[record.ID]; added.isResident() && previous != nil && previous.Cursor == record.Cursor && slices.Equal(previous.MessageIDs, record.MessageIDs) &&
-		previous.State == record.State && previous.Status == record.Status && len(previous.Actions) == len(record.Actions) {
+	if previous := r.previous[record.ID]; added.isResident() && previous != nil && previous.Cursor == record.Cursor {
 		record.Revision, added.revision = previous.Revision, previous.Revision
 	}
 	if added.isResident() {

@@ -44,6 +44,7 @@ const (
 type summary struct {
 	ChangeCount    uint64 `json:"change_count"`
 	FootprintCount int    `json:"footprint_count"`
+	ShownCursor    uint64 `json:"shown_cursor"`
 }
 
 // storedIncident is the JSON form of an incident on disk.
@@ -173,6 +174,7 @@ func (l *Log) loadRecords(ctx context.Context) error {
 		if record := decodeIncident(stored.Value); record != nil {
 			l.mutex.Lock()
 			l.index.changeCount = max(l.index.changeCount, record.Revision)
+			loaded.ShownCursor = max(loaded.ShownCursor, record.Cursor)
 			l.index.setEntry(newEntry(record, l.viewpoint), record.Revision)
 			l.storeMaydayOutlines(record) // an earlier release has stored none
 			l.mutex.Unlock()
@@ -184,6 +186,14 @@ func (l *Log) loadRecords(ctx context.Context) error {
 	})
 	if err == nil {
 		err = l.loadOutlines(ctx)
+	}
+	for _, page := range l.index.outlines { // format 5 has no ShownCursor, and the summary may be damaged
+		for _, group := range page.groups {
+			loaded.ShownCursor = max(loaded.ShownCursor, group.likelyCursor)
+		}
+	}
+	if loaded.ShownCursor > 0 {
+		l.shownCursor = max(l.shownCursor, loaded.ShownCursor+restartCursorGap)
 	}
 	if err == nil && damagedIDs != nil { // nothing else lists the further sightings of a damaged finding
 		err = l.handheld.ReportAllEvents(ctx)
@@ -252,7 +262,7 @@ func (l *Log) writeChanges(ctx context.Context) {
 	if l.writeErr = l.handheld.FlushEvents(ctx); l.writeErr != nil || len(l.unwritten) == 0 {
 		return
 	}
-	encoded, _ := json.Marshal(summary{l.index.changeCount, l.ground.footprintCount}) // integers always encode
+	encoded, _ := json.Marshal(summary{l.index.changeCount, l.ground.footprintCount, l.shownCursor}) // integers always encode
 	operations := append(slices.Collect(maps.Values(l.unwritten)), store.Operation{Key: summaryKey, Value: encoded, Archive: true})
 	if l.writeErr = l.handheld.WriteRecords(ctx, operations); l.writeErr == nil {
 		l.mutex.Lock()

@@ -144,6 +144,7 @@ type Replica struct {
 	writeErr           error
 
 	lastCursor                         uint64 // of event.Record.Cursor
+	inboxCursor                        uint64 // of the inbox's last entry, which Receive may not have been given yet
 	receivedCursor, acknowledgedCursor uint64 // of the inbox
 	changeCount                        uint64
 	unwrittenChanges                   []Change // kept only while there is no subscriber
@@ -194,12 +195,12 @@ func (r *Replica) GetViewpoint() fold.Viewpoint {
 }
 
 // RaiseCursor makes later events follow the entry cursor of the inbox.
-func (r *Replica) RaiseCursor(cursor uint64) { r.lastCursor = max(r.lastCursor, cursor) }
+func (r *Replica) RaiseCursor(cursor uint64) { r.inboxCursor = max(r.inboxCursor, cursor) }
 
 // Receive takes each entry of the inbox, in order. It may be given an entry again.
 func (r *Replica) Receive(delivery message.Delivery) {
 	for _, record := range r.extractRecords(delivery) {
-		record.ReceivedAt, record.Cursor = delivery.ReceivedAt.UTC(), delivery.Cursor
+		record.ReceivedAt, record.InboxCursor = delivery.ReceivedAt.UTC(), delivery.Cursor
 		r.enqueue(input{record: record})
 	}
 	r.receivedCursor = delivery.Cursor
@@ -320,7 +321,7 @@ func (r *Replica) applyQueue() {
 }
 
 func (r *Replica) commit(t *transaction) {
-	r.RaiseCursor(t.lastCursor)
+	r.lastCursor = t.lastCursor
 	r.commitRetention(t)
 	for key, operation := range t.writes.All() { // changed may add an event again that this deletes
 		r.unwritten.Set(key, operation)

@@ -27,6 +27,12 @@ const (
 	ChangePrefix = "mission/change/"
 )
 
+// The flags of a storedEvent. Format 5 has only the first.
+const (
+	storedIsAddressed byte = 1 << iota
+	storedHasInboxCursor
+)
+
 // storedEvent is an event with the sets that list it.
 type storedEvent struct {
 	*event.Record
@@ -43,8 +49,12 @@ func (s *storedEvent) encode() []byte {
 	if s.isTombstone() {
 		return s.encodeTombstone()
 	}
+	flags := storedHasInboxCursor
+	if s.IsAddressed {
+		flags |= storedIsAddressed
+	}
 	buffer := event.AppendRecord(make(wire.Buffer, 0, len(s.Signed)+len(s.Body)+80), s.Record, true).
-		Int(s.ReceivedAt.UnixMilli()).Int(s.RepeatedAt.UnixMilli()).Uint(s.Cursor).Text(s.Origin).Bool(s.IsAddressed).Size(s.teamChangeCount)
+		Int(s.ReceivedAt.UnixMilli()).Int(s.RepeatedAt.UnixMilli()).Uint(s.Cursor).Text(s.Origin).Byte(flags).Uint(s.Cursor - s.InboxCursor).Size(s.teamChangeCount)
 	buffer = event.AppendScopes(buffer, s.ImportedScopes).Text(string(s.ImportedBody))
 	for _, id := range s.setIDs {
 		buffer = append(buffer, id[:]...)
@@ -59,8 +69,12 @@ func decodeStored(value []byte) (_ *storedEvent, isValid bool) {
 	reader := wire.NewReader(value)
 	s := &storedEvent{Record: event.ReadRecord(reader)}
 	s.ReceivedAt, s.RepeatedAt = time.UnixMilli(reader.Int()).UTC(), time.UnixMilli(reader.Int()).UTC()
-	s.Cursor, s.Origin, s.IsAddressed, s.teamChangeCount = reader.Uint(), reader.Text(), reader.Bool(), reader.Size()
-	s.ImportedScopes = event.ReadScopes(reader)
+	s.Cursor, s.Origin = reader.Uint(), reader.Text()
+	flags := reader.Byte()
+	if s.IsAddressed, s.InboxCursor = flags&storedIsAddressed != 0, s.Cursor; flags&storedHasInboxCursor != 0 {
+		s.InboxCursor -= reader.Uint()
+	}
+	s.teamChangeCount, s.ImportedScopes = reader.Size(), event.ReadScopes(reader)
 	if body := reader.Text(); body != "" {
 		s.ImportedBody = []byte(body)
 	}
@@ -77,7 +91,7 @@ func (s *storedEvent) keepImported(own *event.Record) {
 		s.ImportedBody = own.Body
 	}
 	if own.Cursor != 0 && own.Cursor < s.Cursor { // a repair has preceded the import
-		s.Cursor, s.ReceivedAt, s.RepeatedAt = own.Cursor, own.ReceivedAt, own.RepeatedAt
+		s.Cursor, s.InboxCursor, s.ReceivedAt, s.RepeatedAt = own.Cursor, own.Cursor, own.ReceivedAt, own.RepeatedAt
 	}
 }
 
@@ -214,6 +228,12 @@ func (t *transaction) addLink(name string, e *event.Event) bool {
 	return true
 }
 
+// issueCursor returns the next event.Record.Cursor. Deliveries, repairs and own events share this one counter.
+func (t *transaction) issueCursor(inboxCursor uint64) uint64 {
+	t.lastCursor = max(t.lastCursor+1, inboxCursor)
+	return t.lastCursor
+}
+
 // addEvent stores the event of step, or what this replica lacks of it.
 func (t *transaction) addEvent(step *input) {
 	r, added := t.replica, *step.record
@@ -240,8 +260,8 @@ func (t *transaction) addEvent(step *input) {
 		if added.Kind == event.KindMayday && added.Origin == "" && r.GetViewpoint().IsOwn(added.GetAuthor()) {
 			added.Origin = added.Key
 		}
-		if added.Cursor == 0 {
-			added.Cursor = t.lastCursor + 1
+		if added.InboxCursor = cmp.Or(added.InboxCursor, added.Cursor, r.inboxCursor+1); added.Cursor == 0 { // an imported event keeps its cursor
+			added.Cursor = t.issueCursor(added.InboxCursor)
 		}
 		stored, t.lastCursor = &storedEvent{Record: &added}, max(t.lastCursor, added.Cursor)
 	case !r.isTrusted(&stored.Event) && r.isTrusted(&added.Event): // only a trusted version can be passed on
@@ -252,8 +272,7 @@ func (t *transaction) addEvent(step *input) {
 	case added.Witness == r.self && stored.Witness != r.self && stored.ImportedScopes == nil:
 		stored.keepImported(&added)
 	case stored.Body == nil && added.Body != nil && stored.MatchesBody(added.Body):
-		t.lastCursor++
-		stored.Body, stored.Cursor = added.Body, t.lastCursor
+		stored.Body, stored.Cursor = added.Body, t.issueCursor(cmp.Or(added.InboxCursor, r.inboxCursor+1))
 	case added.IsAddressed && !stored.IsAddressed && !event.Intersects(r.getMembership(r.self).Past, stored.Scopes...):
 		stored.IsAddressed = true
 	default:

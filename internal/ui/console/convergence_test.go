@@ -71,6 +71,7 @@ type history struct {
 	holders map[mesh.NodeID]int
 	// operationIndexes holds the operation during which each message was sent.
 	operationIndexes map[message.ID]int
+	cursorCheckers   map[*incident.Log]*cursorChecker
 	trace            []string // each line begins with the index of its operation
 
 	mutex    sync.Mutex // guards the remaining fields
@@ -130,6 +131,7 @@ func newHistory(t *testing.T, seed uint64) *history {
 	h := &history{
 		mission: newMission(t), random: rand.New(rand.NewPCG(seed, 1)), jobIDs: map[mesh.NodeID][]string{}, backups: map[*commandPost]func(){}, nextID: 8, holders: map[mesh.NodeID]int{},
 		loss: rand.New(rand.NewPCG(seed, 2)), received: map[mesh.NodeID]map[string]bool{}, operationIndexes: map[message.ID]int{},
+		cursorCheckers: map[*incident.Log]*cursorChecker{},
 	}
 	h.lossRate = pickItem(h.random, []float64{0, 0.02, 0.2})
 	h.checkDatagram = func(_, destination mesh.NodeID, payload []byte) bool {
@@ -419,6 +421,8 @@ func (h *history) deliverRandomly() {
 func (h *history) checkOpenMaydays(p *commandPost) {
 	synctest.Wait()
 	require.NoError(h.t, p.log.Refresh(h.t.Context()))
+	h.cursorCheckers[p.log] = cmp.Or(h.cursorCheckers[p.log], &cursorChecker{})
+	h.cursorCheckers[p.log].checkCursors(h.t, listAllIncidents(p, ""))
 	isOpen, incidentRootIDs := map[string]bool{}, map[string][]string{}
 	for _, phone := range []string{"", "Ana"} {
 		list, err := p.log.ListIncidents(h.t.Context(), incident.Query{Reader: phone, Kind: fold.KindMayday})
@@ -682,7 +686,7 @@ func encodeByID(t testing.TB, records []*fold.Incident) map[string]string {
 	encoded := map[string]string{}
 	for _, record := range records {
 		copied := *record
-		if copied.Revision = 0; copied.Batch != nil {
+		if copied.Revision, copied.Cursor = 0, 0; copied.Batch != nil {
 			copied.Batch = new(*copied.Batch)
 			copied.Batch.Revision = 0
 		}
@@ -719,9 +723,13 @@ func (o *oracle) checkView(p *commandPost) {
 				expected = append(expected, record.RestrictToReader(func(readers []string) bool { return fold.HasReader(readers, phone) }))
 			}
 		}
-		expectedByID, actualByID := encodeByID(o.t, expected), encodeByID(o.t, listAllIncidents(p, phone))
+		actual := listAllIncidents(p, phone)
+		expectedByID, actualByID := encodeByID(o.t, expected), encodeByID(o.t, actual)
 		for _, id := range slices.Concat(slices.Collect(maps.Keys(expectedByID)), slices.Collect(maps.Keys(actualByID))) {
 			require.Equal(o.t, expectedByID[id], actualByID[id], "%s, phone %q", p.self, phone)
+		}
+		for _, record := range expected { // checkCursors has the rule by which a log raises it
+			require.GreaterOrEqual(o.t, actual[slices.IndexFunc(actual, func(shown *fold.Incident) bool { return shown.ID == record.ID })].Cursor, record.Cursor)
 		}
 	}
 }

@@ -149,7 +149,9 @@ func (r *process) Get(key string) ([]byte, error) {
 
 func (r *process) Write(done func(error), operations ...store.Operation) {
 	err := r.p.writeRecords(operations)
-	r.after(0, func() { done(err) })
+	if done != nil {
+		r.after(0, func() { done(err) })
+	}
 }
 
 func (r *process) Read(keys store.KeyRange) iter.Seq2[store.Record, error] {
