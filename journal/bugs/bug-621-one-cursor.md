@@ -20,6 +20,6 @@ that count as a change, and the new oracle found one that it lacked in 11 of the
 **Cost.** One to three bytes for each stored event. Records of format 5 are read as before. An incident that is derived again after disk damage can sound its alarm once more.
 
 **Tests.** `cursor_test.go` in `ui/console`: three tests failed before the fix, and the one for a crash fails without the gap. `checkCursors` runs in the random histories.
-Their comparison with the fold now requires a cursor of at least the fold's instead of an equal one.
+Their comparison with the fold now requires a cursor of at least the fold's instead of an equal one. `TestStoredPagesGiveTheAnswersOfALogInMemory` derives the expected `likely_cursor` from the restarted log's own list.
 
 **Open.** A browser's first visit takes the inbox's cursor as "now". After a large repair it can therefore announce the end of a mayday that ended shortly before the visit.

@@ -143,12 +143,22 @@ func (f *folder) applyBriefing(record *Incident, deciding *event.Record, locatin
 		record.Briefing.MessageID = movingID.String()
 	}
 	record.IsGranted, record.TeamChangeCount = true, deciding.TeamChangeCount
-	for _, id := range append(event.ParseIDs(record.MessageIDs...), record.PositionID) {
+	ids := append(event.ParseIDs(record.MessageIDs...), record.PositionID)
+	listedCount := len(ids)
+	if record.Kind == KindMayday {
+		ids = append(ids, event.ParseIDs(record.RootIDs...)...)
+	}
+	for index, id := range ids {
 		isGranted := id == message.ID{}
 		for _, decision := range f.decisions[id] {
 			if decision == deciding || decision.ActionID == deciding.ID {
-				isGranted = isGranted || decision.Grants(id, f.getWinner(id))
+				isGranted = isGranted || decision.Grants(id, f.getWinner(id)) && slices.Contains(decision.ListSubjects(), id) // see extendActions
 				record.NoticeDigests = getUnion(record.NoticeDigests, []string{decision.NoticeDigest})
+			}
+		}
+		if root := f.byID[id]; index >= listedCount && !isGranted {
+			if isGranted = root == nil || slices.Contains(root.Scopes, event.All); !isGranted && len(record.UngrantedIDs) < maxUngrantedCount {
+				record.UngrantedIDs = append(record.UngrantedIDs, id)
 			}
 		}
 		record.IsGranted = record.IsGranted && isGranted

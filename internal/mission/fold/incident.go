@@ -32,6 +32,8 @@ const (
 	// MaxIncidentMessages keeps the message IDs of a client.Response within a message to all hands.
 	MaxIncidentMessages = 50
 	maxIncidentActions  = 200
+	// maxUngrantedCount bounds the unlisted maydays of one update. Further updates name the others.
+	maxUngrantedCount = 200
 )
 
 // Sender identifies the author of a message.
@@ -117,8 +119,10 @@ type Detail struct {
 	IsPositionReported bool `json:"position_reported,omitempty"`
 	// LocatedClock is the event.Event.Clock of the mayday that gives Position, or of the urgent message.
 	LocatedClock uint64 `json:"located_clock,omitempty"`
-	// IsGranted is set if the deciding action and its updates name all of MessageIDs, and PositionID.
+	// IsGranted is set if the deciding action and its updates name all of MessageIDs, PositionID, and each private mayday of RootIDs.
 	IsGranted bool `json:"granted,omitempty"`
+	// UngrantedIDs lists the first of those of RootIDs that they do not name.
+	UngrantedIDs []message.ID `json:"ungranted_ids,omitempty"`
 	// NoticeDigests holds those of the deciding action and its updates.
 	NoticeDigests []string `json:"notice_digests,omitempty"`
 	// TeamChangeCount is that of the deciding action.

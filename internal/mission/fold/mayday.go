@@ -97,6 +97,8 @@ func (f *folder) foldMaydays(topic []*event.Record) (incidents []*Incident) {
 		cancellation *event.Record
 	}
 	var groups ordered.Map[groupKey, []*event.Record]
+	var related ordered.Map[groupKey, []*event.Record] // regardless of cancellations
+	endedBy := map[message.ID]*event.Record{}
 	returningID := f.findReturningPersonID(topic[0].GetAddress())
 	cancellations := slices.DeleteFunc(slices.Clone(topic), func(record *event.Record) bool { return record.Kind != event.KindCancellation })
 	for _, mayday := range topic {
@@ -105,11 +107,15 @@ func (f *folder) foldMaydays(topic []*event.Record) (incidents []*Incident) {
 			if key.personID == event.UnidentifiedPerson {
 				key.personID = returningID
 			}
+			related.Set(key, append(related.Get(key), mayday))
 			if index := slices.IndexFunc(cancellations, func(candidate *event.Record) bool { return candidate.Cancels(&mayday.Event) }); index >= 0 {
-				key.cancellation = cancellations[index]
+				key.cancellation, endedBy[mayday.ID] = cancellations[index], cancellations[index]
 			}
 			groups.Set(key, append(groups.Get(key), mayday))
 		}
+	}
+	for _, maydays := range related.All() {
+		f.extendActions(maydays, endedBy)
 	}
 	for key, maydays := range groups.All() {
 		start := 0
@@ -225,7 +231,8 @@ func newMaydayMessage(root *event.Record) MaydayMessage {
 func (f *folder) foldEmergency(maydays []*event.Record, cancellation *event.Record, personID uint64) *Incident {
 	record, locating := f.newIncident(KindMayday, maydays...), maydays[0]
 	record.PersonID = personID
-	for _, root := range maydays {
+	substitutes, positions := f.selectUnlisted(maydays), make([]int, len(maydays)) // positions has the indexes in record.Maydays
+	for index, root := range maydays {
 		mayday := newMaydayMessage(root)
 		if record.locateMayday(mayday) {
 			locating, record.LocatedClock = root, root.Clock
@@ -239,9 +246,11 @@ func (f *folder) foldEmergency(maydays []*event.Record, cancellation *event.Reco
 		if mayday.RepeatedAt.After(record.RepeatedAt) {
 			record.RepeatedAt = mayday.RepeatedAt
 		}
-		record.Maydays = append(record.Maydays, mayday)
-		if len(record.Maydays) > MaxIncidentMessages {
-			record.removeMiddleMayday()
+		if substitutes[index] < 0 {
+			positions[index], record.Maydays = len(record.Maydays), append(record.Maydays, mayday)
+		} else {
+			first := &record.Maydays[positions[substitutes[index]]]
+			first.Text, record.RootIDs = TruncateMiddle(joinTexts([]MaydayMessage{*first, mayday}), message.MaxBodyBytes), append(record.RootIDs, mayday.ID)
 		}
 	}
 	for index := 1; index < len(record.Maydays)-1 && countTextBytes(record.Maydays) > maxMaydayTextBytes; index++ {
@@ -280,21 +289,6 @@ func (i *Incident) locateMayday(mayday MaydayMessage) bool {
 		i.PositionSource = PositionSourceLastKnown
 	}
 	return false
-}
-
-// removeMiddleMayday moves the text of one mayday to the first of the same channel, source and readers. The first and the
-// latest of each stay: one identifies the incident, and a gateway needs the other.
-func (i *Incident) removeMiddleMayday() {
-	for index, removed := range i.Maydays {
-		isSimilar := func(other MaydayMessage) bool {
-			return other.IsAllHands == removed.IsAllHands && (other.Origin == "") == (removed.Origin == "") && slices.Equal(i.MaydayReaders[other.ID], i.MaydayReaders[removed.ID])
-		}
-		if first := slices.IndexFunc(i.Maydays[:index], isSimilar); first >= 0 && slices.ContainsFunc(i.Maydays[index+1:], isSimilar) {
-			i.Maydays[first].Text = TruncateMiddle(joinTexts([]MaydayMessage{i.Maydays[first], removed}), message.MaxBodyBytes)
-			i.Maydays, i.RootIDs = slices.Delete(i.Maydays, index, index+1), append(i.RootIDs, removed.ID)
-			return
-		}
-	}
 }
 
 func (i *Incident) summarizeTexts() {

@@ -131,7 +131,8 @@ func (l *Log) updateAssignee(ctx context.Context, contacts *roster.Roster, curre
 	if addDestination(&update, record); update.EndState != "" {
 		update.Subject = record.FormatSubject(record.GetSharedText())
 	}
-	options := replica.Options{PositionID: record.PositionID, NoticeDigest: digest, MinClock: uint64(getLastSequence(record)), AttachedIDs: append(event.ParseIDs(record.MessageIDs...), record.PositionID)}
+	names := slices.Concat(record.UngrantedIDs, event.ParseIDs(record.MessageIDs...))
+	options := replica.Options{Names: names, PositionID: record.PositionID, NoticeDigest: digest, MinClock: uint64(getLastSequence(record)), AttachedIDs: append(slices.Clip(names), record.PositionID)}
 	// A send that has timed out may have reached the outbox.
 	request.IdempotencyKey = fmt.Sprintf("%supdate/%.16x", service.AutomaticKeyPrefix, sha256.Sum256(fmt.Append(nil, deciding.MessageID, isTold, options.MinClock, digest, options.AttachedIDs)))
 	err := l.sendPhoto(ctx, record, request)

@@ -1,6 +1,7 @@
 package incident
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/sha256"
@@ -240,7 +241,7 @@ func (l *Log) sendResponse(ctx context.Context, idempotencyKey string, records [
 	response.Subject = first.FormatSubject(first.GetSharedText())
 	options := replica.Options{PositionID: first.PositionID, IsBatch: len(records) > 1}
 	for _, record := range records {
-		response.MessageIDs = append(response.MessageIDs, record.MessageIDs...)
+		response.MessageIDs, options.Names = append(response.MessageIDs, record.MessageIDs...), append(options.Names, record.ListActionNames()...)
 	}
 	if options.IsBatch {
 		response.Subject = fold.FormatCount(len(records), "finding") + " from " + fold.FormatName(first.Callsign, first.Handheld)
@@ -258,9 +259,23 @@ func (l *Log) sendResponse(ctx context.Context, idempotencyKey string, records [
 	}
 	request.ContentType, request.IdempotencyKey = client.ContentTypeResponse, idempotencyKey
 	request.Urgent = first.Kind != fold.KindSurvivor || first.Assignee != "" || response.Assignee != "" || response.Text != ""
-	request.Body, _ = json.Marshal(response) // every number was decoded from JSON
+	request.Body = encodeResponse(response, request.Channel == message.AllHands)
 	_, err := l.handheld.SendEvent(ctx, request, options)
 	return err
+}
+
+// encodeResponse omits middle ones of the message IDs until the body fits a message to all hands. The event names all of them.
+func encodeResponse(response client.Response, isAllHands bool) []byte {
+	for {
+		var body bytes.Buffer
+		encoder := json.NewEncoder(&body)
+		encoder.SetEscapeHTML(false) // an escape has six bytes
+		_ = encoder.Encode(response) // every number was decoded from JSON
+		if !isAllHands || body.Len() <= message.MaxAllHandsBodyBytes || len(response.MessageIDs) <= 2 {
+			return bytes.TrimSpace(body.Bytes())
+		}
+		response.MessageIDs = slices.Concat(response.MessageIDs[:1], response.MessageIDs[2:])
+	}
 }
 
 // addDestination adds what an assignee needs apart from the subject.

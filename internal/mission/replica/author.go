@@ -12,13 +12,14 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/ordered"
 	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/mission/event"
+	"github.com/vuhara/swarmnet/internal/mission/fold"
 	"github.com/vuhara/swarmnet/internal/mission/roster"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/store"
 )
 
-// maxNamedRuns keeps the header of a mayday or a cancellation within a message to all hands. A further cancellation
-// ends the maydays of earlier runs.
+// maxNamedRuns keeps the header of a mayday short. Its order among earlier runs follows from the names of their maydays.
+// A cancellation names every run that has an open mayday.
 const maxNamedRuns = 64
 
 // Options holds the parts of an event that its message does not show.
@@ -28,7 +29,7 @@ type Options struct {
 	SenderStart *client.Position
 	// KnownMaydayIDs, unless it is nil, makes a cancellation leave the sender's other open maydays open.
 	KnownMaydayIDs []string
-	// Names, unless it is nil, is the event.Event.Names of a position or of a cancellation.
+	// Names, unless it is nil, is the event.Event.Names of a position, a cancellation or a response.
 	Names []message.ID
 	// PairedID, unless it is nil, replaces the result of Config.GetPersonID. The callsign may have another holder by now.
 	PairedID *uint64
@@ -179,8 +180,9 @@ func (r *Replica) prepareMayday(t *transaction, e *event.Event, request *message
 		}
 	}
 	var latestIDs ordered.Map[mesh.Peer, message.ID]
-	for _, id := range slices.Concat(earlierIDs, endedIDs) {
-		if id.Sequence > latestIDs.Get(id.Sender).Sequence && (latestIDs.Len() < maxNamedRuns || latestIDs.Has(id.Sender)) {
+	for index, id := range slices.Concat(earlierIDs, endedIDs) {
+		isRequired := e.Kind == event.KindCancellation && index < len(earlierIDs)
+		if id.Sequence > latestIDs.Get(id.Sender).Sequence && (isRequired || latestIDs.Len() < maxNamedRuns || latestIDs.Has(id.Sender)) {
 			latestIDs.Set(id.Sender, id)
 		}
 	}
@@ -194,10 +196,13 @@ func (r *Replica) prepareMayday(t *transaction, e *event.Event, request *message
 		}
 	}
 	if e.Kind == event.KindCancellation && options.KnownMaydayIDs != nil {
-		e.Except = slices.DeleteFunc(r.listOpenMaydayIDs(records), func(id message.ID) bool { return slices.Contains(options.KnownMaydayIDs, id.String()) })
-		if len(e.Except) > 0 {
-			addField(request, "except", event.FormatIDs(e.Except))
+		cancelledIDs := fold.AddUnlistedMaydays(r.GetViewpoint(), records, event.ParseIDs(options.KnownMaydayIDs...))
+		e.Except = slices.DeleteFunc(r.listOpenMaydayIDs(records), func(id message.ID) bool { return slices.Contains(cancelledIDs, id) })
+		if len(e.Except) > 0 { // the field tells a reader of the inbox that a mayday stays open, so a long list must not omit it
+			addField(request, "except", event.FormatIDs(e.Except[max(0, len(e.Except)-fold.MaxIncidentMessages):]))
 		}
+	} else if e.Kind == event.KindCancellation {
+		e.Except = fold.AddUnlistedMaydays(r.GetViewpoint(), records, e.Except)
 	}
 	var mayday client.Mayday
 	if e.Kind == event.KindMayday && options.SenderStart != nil && json.Unmarshal(request.Body, &mayday) == nil && mayday.Position != nil {

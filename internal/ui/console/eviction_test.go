@@ -140,7 +140,14 @@ func TestStoredPagesGiveTheAnswersOfALogInMemory(t *testing.T) {
 			stored.getJSON("clusters?status=open&cell_m=1000", &actual)
 			require.NotEmpty(t, expected.Clusters)
 			require.ElementsMatch(t, expected.Clusters, actual.Clusters) // the local revisions order those of equal rank
-			require.Equal(t, resident.getMap().Totals, stored.getMap().Totals)
+			expectedTotals := resident.getMap().Totals
+			expectedTotals.LikelyCursor = 0 // a restart raises the cursors
+			for _, record := range stored.listIncidents("status=new&min_probability=0.8") {
+				if record.Probability >= fold.AlarmProbability {
+					expectedTotals.LikelyCursor = max(expectedTotals.LikelyCursor, record.Cursor)
+				}
+			}
+			require.Equal(t, expectedTotals, stored.getMap().Totals)
 		}
 	})
 }
