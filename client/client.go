@@ -110,9 +110,10 @@ func (c *Client) requestBytes(ctx context.Context, call call) ([]byte, error) {
 		if !isTransient {
 			return body, err
 		}
-		// A long poll that was served for a while has ended the earlier outage.
+		// A long poll or a scan that was served for a while has ended the earlier outage.
 		duration := time.Since(startTime)
-		wasServed := isConnected.Load() && request.Method == http.MethodGet && call.query.Has("wait") && duration >= minServedDuration && duration < silenceTimeout
+		isLongPoll := request.Method == http.MethodGet && call.query.Has("wait")
+		wasServed := isConnected.Load() && duration >= minServedDuration && (isLongPoll && duration < silenceTimeout || call.mayScan && duration < scanTimeout)
 		if retryDeadline.IsZero() || wasServed {
 			retryDeadline = time.Now().Add(c.RetryTimeout)
 		}

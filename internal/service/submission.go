@@ -37,6 +37,8 @@ const (
 	syncTimeout = 30 * time.Second
 	// retryKeyPrefix and the ID of a job form the idempotency key of its retry.
 	retryKeyPrefix = "retry/"
+	// ReportKeySuffix forms the idempotency key with which a request is repeated after ErrJobSendsNoReport.
+	ReportKeySuffix = "/report"
 )
 
 var (
@@ -46,6 +48,8 @@ var (
 	ErrInputGone = errors.New("the handheld no longer has the job's input; repeat the request with the file")
 	// ErrInputMismatch reports a retry with another file than that of the job.
 	ErrInputMismatch = errors.New("the file is not the input of the job to retry")
+	// ErrJobSendsNoReport refuses a request for a survivor report that repeats a job without one. Its people would reach nobody.
+	ErrJobSendsNoReport = errors.New("the request repeats one that had report=false, whose job sends no survivor report; use another idempotency key, and no retry_of")
 	// ErrConflict is wrapped by the error for an operation that the job's state does not allow.
 	ErrConflict = errors.New("conflict")
 )
@@ -376,7 +380,11 @@ func (u User) startUserJob(request JobRequest) (Job, error) {
 	if request.RetryOf != "" {
 		retried, err := u.getJob(request.RetryOf)
 		if err == nil && retried.RetriedAs != "" && isSameInput(request, retried) {
-			return u.getJob(retried.RetriedAs)
+			retry, err := u.getJob(retried.RetriedAs)
+			if err != nil || !retried.ShouldReport || retried.IsReportWithdrawn {
+				return retry, err
+			}
+			return retry, checkRepeatedReport(request, retry)
 		}
 		if err == nil {
 			err = u.Submitter.inheritRequest(&request, retried)
@@ -391,13 +399,21 @@ func (u User) startUserJob(request JobRequest) (Job, error) {
 		return Job{}, err
 	}
 	submitted, err := u.Jobs.describeJob(status)
-	if err != nil {
+	if err := cmp.Or(err, checkRepeatedReport(request, submitted)); err != nil {
 		return Job{}, err
 	}
 	if status.Ticket != nil {
 		u.Jobs.undecided.LoadOrStore(status.ID.String(), undecidedJob{submitted, request.ReceivedAt.Add(job.RefusalTimeout)})
 	}
 	return submitted, nil
+}
+
+// checkRepeatedReport returns an error if request expects a report that its job does not send. A job of format 1 may have no labels.
+func checkRepeatedReport(request JobRequest, existing Job) error {
+	if request.ShouldReport && !existing.ShouldReport && len(existing.Annotation) > 0 {
+		return ErrJobSendsNoReport
+	}
+	return nil
 }
 
 // isSameInput reports whether request has no file or that of retried. A job of format 1 has no digest.

@@ -47,7 +47,9 @@ type Result struct {
 	Error string        `json:"error,omitempty"`
 
 	Err error `json:"-"`
-	// FrameJob is the latest job of a video that has a survivor report, or else any of its jobs with a result.
+	// IsUnusable reports that an image has failed because of its content, so that no further attempt can succeed.
+	IsUnusable bool `json:"-"`
+	// FrameJob is the latest job of a video whose survivor report is not safe, or else that has one, or else any of its jobs with a result.
 	FrameJob *client.Job `json:"-"`
 	// BatchLabel is that of the request. A job that an earlier request has started shows the label of that one.
 	BatchLabel string `json:"-"`

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"path/filepath"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -26,6 +27,11 @@ type Options struct {
 	Request client.JobRequest
 	// IsDetached returns a job as soon as the handheld has recorded it.
 	IsDetached bool
+	// AdoptsJobs takes the job that has a request's key even if it has another deadline or urgency. The key must cover the content.
+	AdoptsJobs bool
+	// RetriesFailures submits each failed job once more, since its key would return the same failure in every later attempt.
+	// Without it, that applies only to the jobs of earlier commands.
+	RetriesFailures bool
 	// TrustsSidecar sets video.Sidecar.IsChosen.
 	TrustsSidecar bool
 	// FallsBackToHandheld follows a refusal by a scan on the handheld, which is no retry.
@@ -43,11 +49,14 @@ type Submitter struct {
 	Options
 	// limiter is shared by the images and the frames of all videos.
 	limiter *limiter
+	// latestSequence is that of the handheld's newest job before this command's first one.
+	latestSequence  uint64
+	sequenceReading sync.Once
 }
 
 // NewSubmitter returns a Submitter without jobs.
 func NewSubmitter(options Options) *Submitter {
-	return &Submitter{options, newLimiter(options.ParallelCount)}
+	return &Submitter{Options: options, limiter: newLimiter(options.ParallelCount)}
 }
 
 // GetReadAheadCount returns how many images or frames a source that has no list of files should offer at once.
@@ -81,7 +90,7 @@ func (s *Submitter) SubmitFiles(ctx context.Context, paths []string, onResult fu
 
 func (s *Submitter) submitFile(ctx context.Context, path string) Result {
 	if video.IsVideo(path) {
-		clip := Video{Source: path, Key: s.deriveKey(""), Sidecar: video.Sidecar{IsChosen: s.TrustsSidecar}, earlierKey: s.deriveKey(path)}
+		clip := Video{Source: path, Key: s.deriveKey(""), Sidecar: video.Sidecar{IsChosen: s.TrustsSidecar}, EarlierKey: s.deriveKey(path)}
 		if !video.IsStream(path) {
 			clip.Digest, _ = ComputeFileDigest(ctx, path) // the scan reports the error
 		}
@@ -92,30 +101,31 @@ func (s *Submitter) submitFile(ctx context.Context, path string) Result {
 		return NewFailure(path, err)
 	}
 	digest := ComputeDigest(content)
-	return s.SubmitImage(ctx, path, content, s.selectKey(ctx, content, s.deriveKey("\x00"+digest), s.deriveKey(path), s.deriveKey(path+"\x00"+digest)))
+	return s.SubmitImage(ctx, path, content, s.deriveKey("\x00"+digest), s.deriveKey(path), s.deriveKey(path+"\x00"+digest))
 }
 
 // SubmitImage runs the job of one file, with retries. key is the idempotency key of its first request, or empty.
-func (s *Submitter) SubmitImage(ctx context.Context, path string, content []byte, key string) Result {
+// earlierKeys are those that earlier releases have used instead.
+func (s *Submitter) SubmitImage(ctx context.Context, path string, content []byte, key string, earlierKeys ...string) Result {
 	request := s.Request
-	request.Name, request.Input, request.IdempotencyKey = filepath.Base(path), content, key
-	result := s.runJob(ctx, request, false)
+	request.Name, request.Input, request.IdempotencyKey = filepath.Base(path), content, s.selectKey(ctx, content, key, earlierKeys...)
+	result := s.runJob(ctx, request)
 	result.File = path
 	return result
 }
 
-// runJob submits a failed job once more if retriesFailure is set. It always does so for a job whose result is in doubt.
-func (s *Submitter) runJob(ctx context.Context, request client.JobRequest, retriesFailure bool) Result {
+// runJob submits a job once more, whatever s.RetryCount is, if its result is in doubt or an earlier attempt has left it without one.
+func (s *Submitter) runJob(ctx context.Context, request client.JobRequest) Result {
 	defer s.limiter.acquireSlot(&s.limiter.jobs)()
 	request.Name = strings.ToValidUTF8(request.Name[:min(len(request.Name), service.MaxNameBytes)], "")
 	request.IdempotencyKey = cmp.Or(request.IdempotencyKey, client.NewIdempotencyKey()) // a request that fails may have started its job
-	submit, result := s.Handheld.RunJob, Result{BatchLabel: request.Batch}
-	if s.IsDetached {
-		submit = s.Handheld.SubmitJob
-	}
-	mayFallBack := s.FallsBackToHandheld
-	for attempt, isRescanned := 0, false; result.Err == nil; attempt++ {
-		submitted, err := submit(ctx, request)
+	result, mayFallBack, latestSequence := Result{BatchLabel: request.Batch}, s.FallsBackToHandheld, s.readLatestSequence(ctx)
+	for attempt, isRescanned, isResumed := 0, false, false; result.Err == nil; attempt++ {
+		submitted, err := s.submitRequest(ctx, request)
+		if getProblemCode(err) == "job_sends_no_report" { // it is that of a run with NoReport
+			request.IdempotencyKey, request.RetryOf, attempt = request.IdempotencyKey+service.ReportKeySuffix, "", attempt-1
+			continue
+		}
 		if getProblemCode(err) == "local_scan_unavailable" && s.Request.ScanOn != client.ScanOnHandheld {
 			request.ScanOn, attempt = client.ScanOnSwarm, attempt-1 // the handheld has proved faulty since the command began
 			continue
@@ -130,7 +140,7 @@ func (s *Submitter) runJob(ctx context.Context, request client.JobRequest, retri
 		if problem, ok := errors.AsType[*client.Problem](err); ok && result.Job == nil {
 			delay = problem.RetryAfter
 		}
-		if submitted.State == client.JobRefused || submitted.State == client.JobUnknown || submitted.State == client.JobFailed && retriesFailure && attempt == 0 {
+		if submitted.State == client.JobRefused || submitted.State == client.JobUnknown {
 			request.RetryOf, delay = submitted.ID, cmp.Or(delay, time.Second)
 		}
 		// An earlier run of the command has retried it. A correction may have found people in it since.
@@ -140,6 +150,12 @@ func (s *Submitter) runJob(ctx context.Context, request client.JobRequest, retri
 		}
 		if submitted.IsInDoubt() && !isRescanned {
 			request.RetryOf, attempt, isRescanned = submitted.ID, attempt-1, true
+			continue
+		}
+		result.IsUnusable = result.HasFailed() && isUnusable(ctx, request, submitted)
+		isEarlier := s.RetriesFailures && submitted.State == client.JobFailed || latestSequence > 0 && ParseSequence(submitted.ID) <= latestSequence
+		if err == nil && result.HasFailed() && !result.IsUnusable && isEarlier && !isResumed {
+			request.RetryOf, attempt, isResumed = submitted.ID, attempt-1, true
 			continue
 		}
 		if mayFallBack && (isShed || submitted.State == client.JobRefused) {

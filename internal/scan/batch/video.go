@@ -25,10 +25,8 @@ type Video struct {
 	Sidecar video.Sidecar
 	// EarlierReports keeps the scan from repeating the withdrawn ones.
 	EarlierReports []FrameReport
-	// RetriesFailure submits a failed frame once more, since its key would return the same failure in every later scan.
-	RetriesFailure bool
-
-	earlierKey string // the Key of an earlier release
+	// EarlierKey is the Key of an earlier release, or empty.
+	EarlierKey string
 }
 
 // formatFrameKey returns "" if videoKey is empty.
@@ -52,16 +50,16 @@ func (s *Submitter) SubmitVideo(ctx context.Context, clip Video) Result {
 	template.Batch, clip.Key = cmp.Or(template.Batch, service.FormatBatchLabel(name, labelKey)), cmp.Or(clip.Key, client.NewIdempotencyKey())
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	var lastReported, lastScanned atomic.Pointer[client.Job]
+	var lastUnsafe, lastReported, lastScanned atomic.Pointer[client.Job]
 	filter := withdrawalFilter{reports: clip.EarlierReports}
 	scanFrame := func(ctx context.Context, frame video.Frame) (executor.Result, error) {
 		request := template
 		request.Name, request.Source, request.Input = frame.FormatName(name), frame.FormatSource(clip.Digest), frame.JPEG
-		request.IdempotencyKey = s.selectKey(ctx, frame.JPEG, formatFrameKey(clip.Key, frame), formatFrameKey(clip.earlierKey, frame))
+		request.IdempotencyKey = s.selectKey(ctx, frame.JPEG, formatFrameKey(clip.Key, frame), formatFrameKey(clip.EarlierKey, frame))
 		if filter.shouldMute(frame) {
 			request.NoReport, request.IdempotencyKey = true, request.IdempotencyKey+"/no-report"
 		}
-		submitted := s.runJob(ctx, request, clip.RetriesFailure)
+		submitted := s.runJob(ctx, request)
 		scan, err := submitted.parseScan()
 		if err == nil {
 			lastScanned.Store(submitted.Job)
@@ -73,6 +71,9 @@ func (s *Submitter) SubmitVideo(ctx context.Context, clip Video) Result {
 			s.OnNotice(fmt.Sprintf("%s: %s (%s)", frame.FormatName(result.File), scan.GetSummary(), submitted.ID))
 			if submitted.Report != nil {
 				lastReported.Store(submitted.Job)
+			}
+			if !IsReportSafe(submitted.Job) {
+				lastUnsafe.Store(submitted.Job)
 			}
 		}
 		return scan, err
@@ -86,7 +87,7 @@ func (s *Submitter) SubmitVideo(ctx context.Context, clip Video) Result {
 	} else if err != nil && !isProblem && !errors.Is(err, ErrRefused) && !errors.Is(err, ErrFailed) {
 		err = fmt.Errorf("%w: %w", ErrInput, err)
 	}
-	result.Video, result.FrameJob, result.BatchLabel = report, cmp.Or(lastReported.Load(), lastScanned.Load()), template.Batch
+	result.Video, result.FrameJob, result.BatchLabel = report, cmp.Or(lastUnsafe.Load(), lastReported.Load(), lastScanned.Load()), template.Batch
 	result.setError(err)
 	return result
 }

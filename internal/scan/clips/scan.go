@@ -95,18 +95,22 @@ func (l *Library) submitFrame(ctx context.Context, user service.User, scanning *
 }
 
 // runJob returns a final job. It repeats a request that fails with a transient error, and retries a job whose outcome is
-// unknown, as after a restore, because the video's file is deleted after its scan.
+// unknown, as after a restore, and once one that has crashed, because the video's file is deleted after its scan.
 func (l *Library) runJob(ctx context.Context, scanning *entry, request service.JobRequest) (service.Job, error) {
 	l.mutex.Lock()
 	user := service.User{Handheld: l.handheld, Phone: scanning.SubmittedBy}
 	l.mutex.Unlock()
-	for {
+	for hasCrashed := false; ; {
 		current, err := l.submitFrame(ctx, user, scanning, request)
 		for err == nil && !current.State.IsFinal() {
 			current, err = user.AwaitJob(ctx, current.ID.String(), time.Minute)
 		}
-		if err == nil && current.State == job.Unknown {
-			request.RetryOf = current.ID.String()
+		if errors.Is(err, service.ErrJobSendsNoReport) { // it is that of a deleted video with the same key
+			request.IdempotencyKey, request.RetryOf = request.IdempotencyKey+service.ReportKeySuffix, ""
+			continue
+		}
+		if isCrash := current.Reason == job.ReasonExecutorCrashed; err == nil && (current.State == job.Unknown || isCrash && !hasCrashed) {
+			request.RetryOf, hasCrashed = current.ID.String(), hasCrashed || isCrash
 			continue
 		}
 		if err == nil || errors.Is(err, job.ErrInvalidRequest) || errors.Is(err, job.ErrKeyConflict) || errors.Is(err, store.ErrCorrupt) {

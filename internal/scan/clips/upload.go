@@ -116,6 +116,8 @@ func (u *Upload) Submit(user service.User, request Request) (id string, err erro
 	switch {
 	case existing != nil && existing.RequestDigest != requestDigest:
 		return "", job.ErrKeyConflict
+	case existing != nil && request.ShouldReport && !existing.ShouldReport && !existing.IsWithdrawn:
+		return "", service.ErrJobSendsNoReport
 	case existing != nil || l.ctx.Err() != nil:
 		return id, l.ctx.Err()
 	case len(l.selectEntriesLocked(client.VideoScanning)) >= maxScanningCount:

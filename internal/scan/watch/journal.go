@@ -6,13 +6,14 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 
-	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/secretfile"
 	"github.com/vuhara/swarmnet/internal/scan/batch"
 )
@@ -28,8 +29,10 @@ type journalEntry struct {
 	Row     *batch.Row `json:"row"` // nil for a copy of an earlier file
 	// SidecarDigest is empty without a usable sidecar file. Earlier releases left it out.
 	SidecarDigest *string `json:"sidecar_sha256"`
-	// IsPartial marks a video of which a part was not scanned. The cause may pass, so the content is not finished.
+	// IsPartial marks a file that was not scanned, or a video of which a part was not. The cause may pass, so the content is not finished.
 	IsPartial bool `json:"partial,omitempty"`
+	// IsUnusable marks a failure that the content causes. Earlier releases marked no failure of an image either way.
+	IsUnusable bool `json:"unusable,omitempty"`
 	// StartedDigest replaces all other JSON fields where an earlier release has noted a job of that video.
 	StartedDigest string `json:"started_sha256,omitempty"`
 }
@@ -41,10 +44,15 @@ func (e journalEntry) getSidecarDigest() string {
 	return *cmp.Or(e.SidecarDigest, new(""))
 }
 
+// getSubject returns what the entries of one content have in common. Lines of earlier releases have no digest.
+func (e journalEntry) getSubject() string {
+	return cmp.Or(e.StartedDigest, e.Digest, string(e.version))
+}
+
 // describeFailure returns what must differ for a partial scan to get another row.
 func (e journalEntry) describeFailure() string {
 	if e.Row.Result == nil {
-		return e.Row.Error
+		return cmp.Or(e.Row.JobState, e.Row.Error)
 	}
 	return fmt.Sprint(e.Row.Error, len(e.Row.Result.Detections), e.getSidecarDigest())
 }
@@ -55,20 +63,23 @@ type contentState struct {
 	versions []fileVersion
 	// sidecarDigests has an element for each complete scan.
 	sidecarDigests []string
-	// partialError says why the latest row of a video does not cover all of it.
+	// partialError says why the latest row of a file does not cover all of it.
 	partialError string
 	firstJobID   string
 }
 
 // journal is safe for concurrent use.
 type journal struct {
-	mutex    sync.Mutex
-	file     *os.File
-	contents map[string]contentState
+	path string
+
+	mutex         sync.Mutex
+	file          *os.File
+	contents      map[string]contentState
+	latestEntries map[mesh.Peer]journalEntry
 }
 
-// openJournal passes the earlier rows to restoreRow. A journal belongs to one directory, handheld and job kind.
-func openJournal(ctx context.Context, options batch.Options, directory, stateDirectory string, restoreRow func(batch.Row) error) (_ *journal, err error) {
+// openJournal opens the journal that belongs to one directory, handheld and job kind.
+func openJournal(ctx context.Context, options batch.Options, directory, stateDirectory string) (*journal, error) {
 	status, statusErr := options.Handheld.GetStatus(ctx)
 	directory, directoryErr := filepath.Abs(directory)
 	if err := errors.Join(statusErr, directoryErr, os.MkdirAll(stateDirectory, 0o700)); err != nil {
@@ -83,30 +94,45 @@ func openJournal(ctx context.Context, options batch.Options, directory, stateDir
 	// A run with --no-report continues a copy of the journal, so that a later run without the flag still reports its files.
 	if options.Request.NoReport {
 		path = getPath(" no-report")
-		if own, err := os.ReadFile(path); err == nil {
-			content = own
-		} else if err := secretfile.Write(path, content); err != nil {
-			return nil, err
+		if _, err := os.Stat(path); err != nil {
+			if err := secretfile.Write(path, content); err != nil {
+				return nil, err
+			}
 		}
 	}
+	opened := &journal{path: path}
+	return opened, opened.loadLocked()
+}
+
+// loadLocked replaces the journal's state by that of its file, and cuts off a damaged end.
+func (j *journal) loadLocked() error {
+	file, err := os.OpenFile(j.path, os.O_RDWR|os.O_APPEND|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_ = j.file.Close() // it is nil, or has been replaced
+	content, err := io.ReadAll(file)
 	entries, intactBytes := parseJournal(string(content))
-	if !isKnownToHandheld(ctx, options.Handheld, entries) {
-		entries, intactBytes = nil, 0
-	}
-	opened := &journal{contents: map[string]contentState{}}
+	j.file, j.contents, j.latestEntries = file, map[string]contentState{}, nil
 	for _, entry := range entries {
-		opened.applyEntryLocked(entry)
-		if entry.Row != nil {
-			err = cmp.Or(err, restoreRow(*entry.Row))
-		}
-	}
-	if err == nil {
-		opened.file, err = os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+		j.applyEntryLocked(entry)
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return opened, opened.file.Truncate(intactBytes)
+	return file.Truncate(intactBytes)
+}
+
+// restoreRows passes the rows of the earlier runs to restoreRow.
+func (j *journal) restoreRows(restoreRow func(batch.Row) error) error {
+	content, err := os.ReadFile(j.path)
+	entries, _ := parseJournal(string(content))
+	for _, entry := range entries {
+		if entry.Row != nil && err == nil {
+			err = restoreRow(*entry.Row)
+		}
+	}
+	return err
 }
 
 // parseJournal returns the entries before the first damaged line. Lines of earlier releases have no JSON.
@@ -118,26 +144,18 @@ func parseJournal(text string) (entries []journalEntry, intactBytes int64) {
 		if !strings.HasSuffix(line, "\n") || hasJSON && json.Unmarshal([]byte(encoded), &entry) != nil {
 			break
 		}
+		if entry.Digest != "" && entry.Row != nil && entry.Row.Error != "" && entry.Row.Result == nil && !entry.IsUnusable {
+			entry.IsPartial = true
+		}
 		entries, intactBytes = append(entries, entry), intactBytes+int64(len(line))
 	}
 	return entries, intactBytes
 }
 
-// isKnownToHandheld reports whether the handheld has the journal's first job. One that lacks it belongs
-// to another mission or has lost its disk, and has none of the outcomes.
-func isKnownToHandheld(ctx context.Context, handheld *client.Handheld, entries []journalEntry) bool {
-	index := slices.IndexFunc(entries, func(entry journalEntry) bool { return strings.HasPrefix(entry.jobID, "j-") })
-	if index < 0 {
-		return true
-	}
-	_, err := handheld.GetJob(ctx, entries[index].jobID)
-	problem, isProblem := errors.AsType[*client.Problem](err)
-	return !isProblem || problem.Code != "not_found"
-}
-
 func (j *journal) applyEntryLocked(entry journalEntry) {
 	digest := cmp.Or(entry.StartedDigest, entry.Digest)
 	state := j.contents[digest]
+	j.noteLatestJobLocked(entry)
 	if strings.HasPrefix(entry.jobID, "j-") {
 		state.firstJobID = cmp.Or(state.firstJobID, entry.jobID)
 	}
@@ -187,7 +205,7 @@ func (j *journal) isFinished(entry journalEntry) bool {
 	return sidecarDigest == "" || slices.Contains(scanned, sidecarDigest) || slices.Contains(scanned, anySidecar)
 }
 
-// isRepeatedFailure reports whether the table already has the row of a video that was scanned in part.
+// isRepeatedFailure reports whether the table already has the row of a file that is not finished.
 func (j *journal) isRepeatedFailure(entry journalEntry) bool {
 	return entry.IsPartial && j.getState(entry.Digest).partialError == entry.describeFailure()
 }

@@ -25,3 +25,12 @@ func TestJournalRecognizesOnlyScannedContentUnderAnotherName(t *testing.T) {
 		require.Equal(t, isFinished, j.isFinished(journalEntry{version: `"done/a.mp4" 120 2`, Digest: "video", SidecarDigest: &sidecarDigest}), sidecarDigest)
 	}
 }
+
+func TestFailureThatAnEarlierReleaseRecordedIsNotFinished(t *testing.T) {
+	for fields, isFinished := range map[string]bool{"": false, `"unusable":true,`: true} {
+		entries, _ := parseJournal("- \"a.jpg\" 5 8\t{" + fields + `"sha256":"ab","row":{"error":"read body: i/o timeout"}}` + "\n")
+		j := &journal{contents: map[string]contentState{}}
+		j.applyEntryLocked(entries[0])
+		require.Equal(t, isFinished, j.isFinished(journalEntry{version: `"a.jpg" 5 8`, Digest: "ab"}), fields)
+	}
+}

@@ -16,7 +16,8 @@ import (
 
 // submitVideo scans a video once with each usable sidecar file, and without one only if it has not been scanned at all.
 func (w *watcher) submitVideo(ctx context.Context, path string, state fileState, entry journalEntry) error {
-	clip := batch.Video{Source: path, Digest: entry.Digest, Key: w.formatKey(entry.Digest), Sidecar: video.Sidecar{IsChosen: w.TrustsSidecar}, RetriesFailure: true}
+	clip := batch.Video{Source: path, Digest: entry.Digest, Sidecar: video.Sidecar{IsChosen: w.TrustsSidecar}}
+	clip.Key, clip.EarlierKey = w.formatKeys(entry.Digest)
 	subtitles, err := clip.Sidecar.ReadUsable(ctx, path)
 	switch {
 	case errors.Is(err, video.ErrForeignSidecar):
@@ -25,7 +26,7 @@ func (w *watcher) submitVideo(ctx context.Context, path string, state fileState,
 		return err
 	}
 	// A frame's key covers its telemetry, so an unfinished scan must continue with the file that it began with.
-	copyPath := strings.TrimSuffix(w.journal.file.Name(), ".txt") + "-" + entry.Digest + ".srt"
+	copyPath := strings.TrimSuffix(w.journal.path, ".txt") + "-" + entry.Digest + ".srt"
 	if subtitles == nil {
 		subtitles, _ = os.ReadFile(copyPath) // most videos have none
 	}
@@ -37,7 +38,7 @@ func (w *watcher) submitVideo(ctx context.Context, path string, state fileState,
 			_ = os.Remove(copyPath)
 		}
 	}()
-	if isFinished, err := w.skipFinished(path, entry); isFinished {
+	if isFinished, err := w.skipFinished(path, state, entry); isFinished {
 		return err
 	}
 	if len(subtitles) > 0 {
@@ -54,8 +55,7 @@ func (w *watcher) submitVideo(ctx context.Context, path string, state fileState,
 	if current := w.readState(path); current.version != "" && (current.inode != state.inode || current.changeTime != state.changeTime) {
 		return errNotReady // the frames may not be those of the digest
 	}
-	entry.IsPartial = result.Err != nil
-	return w.recordResult(ctx, result, entry)
+	return w.recordResult(ctx, result, state, entry)
 }
 
 // listFrameReports returns the reports of all earlier scans of the video with digest.
@@ -102,11 +102,18 @@ func (w *watcher) listUnlabelledFrames(ctx context.Context, digest string) ([]cl
 }
 
 func (w *watcher) listJobs(ctx context.Context, query client.JobQuery) (jobs []client.Job, _ error) {
+	err := visitJobs(ctx, w.Handheld, query, func(listed client.Job) { jobs = append(jobs, listed) })
+	return jobs, err
+}
+
+func visitJobs(ctx context.Context, handheld *client.Handheld, query client.JobQuery, visit func(client.Job)) error {
 	for query.Limit = client.MaxPageLimit; ; {
-		page, err := w.Handheld.QueryJobs(ctx, query)
-		jobs, query.Before = append(jobs, page.Jobs...), page.NextBefore
-		if err != nil || query.Before == "" {
-			return jobs, err
+		page, err := handheld.QueryJobs(ctx, query)
+		for _, listed := range page.Jobs {
+			visit(listed)
+		}
+		if query.Before = page.NextBefore; err != nil || query.Before == "" {
+			return err
 		}
 	}
 }

@@ -31,6 +31,9 @@ import (
 // find it unchanged. Polling also works on network and camera file systems, which send no notifications.
 const listingInterval = time.Second
 
+// verificationInterval is the time between two checks that the handheld still has the journal's jobs.
+const verificationInterval = 3 * time.Second
+
 // errNotReady leaves a file to the next listing.
 var errNotReady = errors.New("the file is changing, or its content is being scanned")
 
@@ -67,24 +70,31 @@ type watcher struct {
 	isClaimed map[fileState]bool // of the listed files that are finished or in progress
 	isSkipped map[string]bool
 	lastErr   string
+	failures  map[fileState]failure
 	// incompleteSince holds when each file was first found to be incomplete.
 	incompleteSince map[fileState]time.Time
 }
 
-// ScanDirectory returns when ctx ends, or after an error that no single file causes. It keeps its journal in
+// ScanDirectory returns after an error that no single file causes, or when ctx ends. Its error then names the files that have failed
+// for another reason than their content. It keeps its journal in
 // stateDirectory, because a camera's card may be read-only.
-func ScanDirectory(ctx context.Context, submitter *batch.Submitter, directory, stateDirectory string, output Output) (err error) {
+func ScanDirectory(ctx context.Context, options batch.Options, directory, stateDirectory string, output Output) (err error) {
 	if info, err := os.Stat(directory); err != nil || !info.IsDir() {
 		return fmt.Errorf("%w: --watch is %q, expected an existing directory", batch.ErrInput, directory)
 	}
+	options.AdoptsJobs, options.RetriesFailures = true, true
 	w := &watcher{
-		Submitter: submitter, directory: directory, output: output,
+		Submitter: batch.NewSubmitter(options), directory: directory, output: output, failures: map[fileState]failure{},
 		isClaimed: map[fileState]bool{}, isSkipped: map[string]bool{}, incompleteSince: map[fileState]time.Time{},
 	}
-	if w.journal, err = openJournal(ctx, submitter.Options, directory, stateDirectory, output.RestoreRow); err != nil {
+	if w.journal, err = openJournal(ctx, options, directory, stateDirectory); err != nil {
 		return fmt.Errorf("open the journal of --watch: %w", err)
 	}
 	defer func() { _ = w.journal.file.Close() }() // a lost line only repeats an outcome
+	isVerified, checkedAt := w.verifyJournal(ctx), time.Now()
+	if err := w.journal.restoreRows(output.RestoreRow); err != nil {
+		return fmt.Errorf("repeat the rows of earlier runs: %w", err)
+	}
 	if err := w.loadDoubtedDigests(ctx); err != nil {
 		w.OnNotice(fmt.Sprintf("warning: images whose results are in doubt may not be scanned again: %v", err))
 	}
@@ -92,24 +102,28 @@ func ScanDirectory(ctx context.Context, submitter *batch.Submitter, directory, s
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(w.GetReadAheadCount())
 	for previous := map[string]fileVersion{}; ctx.Err() == nil; {
+		if time.Since(checkedAt) >= verificationInterval {
+			if !isVerified || w.journal.hasLostJob(ctx, w.Handheld) {
+				isVerified = w.verifyJournal(ctx)
+			}
+			checkedAt = time.Now()
+		}
+		w.releaseFailedFiles()
 		previous = w.submitWritten(ctx, group, previous)
 		realtime.Sleep(ctx, listingInterval)
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return w.describeFailures()
 }
 
 func (w *watcher) loadDoubtedDigests(ctx context.Context) error {
-	for query := (client.JobQuery{Findings: []client.Finding{client.FindingNotScanned}, OmitsSuperseded: true, Limit: client.MaxPageLimit}); ; {
-		list, err := w.Handheld.QueryJobs(ctx, query)
-		for _, listed := range list.Jobs {
-			if listed.IsInDoubt() {
-				w.doubtedDigests.Store(listed.InputSHA256, true)
-			}
+	return visitJobs(ctx, w.Handheld, client.JobQuery{Findings: []client.Finding{client.FindingNotScanned}, OmitsSuperseded: true}, func(listed client.Job) {
+		if listed.IsInDoubt() {
+			w.doubtedDigests.Store(listed.InputSHA256, true)
 		}
-		if query.Before = list.NextBefore; err != nil || query.Before == "" {
-			return err
-		}
-	}
+	})
 }
 
 // submitWritten starts a job for each new file that is as the previous listing found it, and returns this listing.
@@ -133,6 +147,7 @@ func (w *watcher) submitWritten(ctx context.Context, group *errgroup.Group, prev
 	defer w.mutex.Unlock()
 	maps.DeleteFunc(w.isClaimed, func(state fileState, _ bool) bool { return !isListed[state] })
 	maps.DeleteFunc(w.incompleteSince, func(state fileState, _ time.Time) bool { return !isListed[state] })
+	maps.DeleteFunc(w.failures, func(state fileState, _ failure) bool { return !isListed[state] })
 	return current
 }
 
@@ -208,7 +223,9 @@ func (w *watcher) submitFile(ctx context.Context, path string, state fileState) 
 		entry.Digest = batch.ComputeDigest(content)
 	}
 	if err != nil {
-		return w.recordResult(ctx, batch.NewFailure(path, err), entry)
+		result := batch.NewFailure(path, err)
+		result.IsUnusable = true // it is too large; recordResult returns a read error
+		return w.recordResult(ctx, result, state, entry)
 	}
 	if !w.journal.hasEntry(entry) {
 		isComplete := isClosed && w.isDecodable(ctx, path, content)
@@ -224,20 +241,28 @@ func (w *watcher) submitFile(ctx context.Context, path string, state fileState) 
 		return w.submitVideo(ctx, path, state, entry)
 	}
 	if _, isDoubted := w.doubtedDigests.Load(entry.Digest); !isDoubted {
-		if isFinished, err := w.skipFinished(path, entry); isFinished {
+		if isFinished, err := w.skipFinished(path, state, entry); isFinished {
 			return err
 		}
 	}
-	if err = w.recordResult(ctx, w.SubmitImage(ctx, path, content, w.formatKey(entry.Digest)), entry); err == nil {
+	key, earlierKey := w.formatKeys(entry.Digest)
+	if err = w.recordResult(ctx, w.SubmitImage(ctx, path, content, key, earlierKey), state, entry); err == nil {
 		w.doubtedDigests.Delete(entry.Digest)
 	}
 	return err
 }
 
-func (w *watcher) formatKey(digest string) string {
+// formatKeys returns the idempotency key of a content, and that of earlier releases if it differs. Theirs covered the deadline and the urgency.
+func (w *watcher) formatKeys(digest string) (key, earlierKey string) {
 	request := w.Request
-	options := fmt.Appendf(nil, "%q %q %v %v %v", request.IdempotencyKey, request.Kind, request.Deadline, request.Urgent, request.NoReport)
-	return "watch/" + batch.ComputeDigest(options) + "/" + digest
+	formatKey := func(deadline time.Duration, isUrgent bool) string {
+		options := fmt.Appendf(nil, "%q %q %v %v %v", request.IdempotencyKey, request.Kind, deadline, isUrgent, request.NoReport)
+		return "watch/" + batch.ComputeDigest(options) + "/" + digest
+	}
+	if request.Deadline != 0 || request.Urgent {
+		earlierKey = formatKey(request.Deadline, request.Urgent)
+	}
+	return formatKey(0, false), earlierKey
 }
 
 // isDecodable takes the format of a custom job kind as valid.
@@ -260,10 +285,11 @@ func (w *watcher) shouldAwaitRest(path string, state fileState) bool {
 }
 
 // skipFinished reports whether entry needs no scan. It tells the user once of each further name of a content.
-func (w *watcher) skipFinished(path string, entry journalEntry) (isFinished bool, _ error) {
+func (w *watcher) skipFinished(path string, state fileState, entry journalEntry) (isFinished bool, _ error) {
 	if !w.journal.isFinished(entry) {
 		return false, nil
 	}
+	w.noteOutcome(path, state, true)
 	if w.journal.hasEntry(entry) {
 		return true, nil
 	}
@@ -272,16 +298,18 @@ func (w *watcher) skipFinished(path string, entry journalEntry) (isFinished bool
 }
 
 // recordResult returns the error of result if that is transient, or is not the file's.
-func (w *watcher) recordResult(ctx context.Context, result batch.Result, entry journalEntry) error {
-	isErrorOfFile := errors.Is(result.Err, batch.ErrFailed) || errors.Is(result.Err, batch.ErrRefused) || batch.IsInvalid(result.Err)
-	if ctx.Err() != nil || result.Err != nil && (!isErrorOfFile || isTransientError(result.Err)) {
+func (w *watcher) recordResult(ctx context.Context, result batch.Result, state fileState, entry journalEntry) error {
+	if ctx.Err() != nil || result.Err != nil && !isFailureOfFile(result.Err) {
 		return result.Err
 	}
+	entry.IsPartial, entry.IsUnusable = result.HasFailed() && !result.IsUnusable, result.IsUnusable
+	// A damaged video waits for the next run, because each attempt decodes all of it.
+	w.noteOutcome(result.File, state, !entry.IsPartial || errors.Is(result.Err, batch.ErrInput))
 	entry.Row = new(result.GetRow())
 	if scanned := cmp.Or(result.Job, result.FrameJob); scanned != nil {
 		entry.jobID = scanned.ID
 	}
-	if w.journal.isRepeatedFailure(entry) {
+	if w.isRepeatedFailure(result, entry) {
 		return nil
 	}
 	if err := w.output.WriteResult(result); err != nil {

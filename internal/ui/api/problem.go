@@ -3,6 +3,7 @@ package api
 import (
 	"errors"
 	"net/http"
+	"os"
 	"os/exec"
 	"time"
 
@@ -34,6 +35,7 @@ var problemKinds = []struct {
 	code       string
 	retryAfter time.Duration
 }{
+	{os.ErrDeadlineExceeded, http.StatusRequestTimeout, "request_timeout", time.Second}, // of the body, whose error also wraps a later entry
 	{errBadRequest, http.StatusBadRequest, "invalid_request", 0},
 	{incident.ErrInvalidQuery, http.StatusBadRequest, "invalid_request", 0},
 	{incident.ErrNotLoaded, http.StatusServiceUnavailable, "unavailable", time.Second},
@@ -58,6 +60,7 @@ var problemKinds = []struct {
 	{errTooLarge, http.StatusRequestEntityTooLarge, "too_large", 0},
 	{errMediaType, http.StatusUnsupportedMediaType, "unsupported_media_type", 0},
 	{roster.ErrUnknownRecipient, http.StatusUnprocessableEntity, "unknown_recipient", 0},
+	{service.ErrJobSendsNoReport, http.StatusUnprocessableEntity, "job_sends_no_report", 0},
 	{job.ErrKeyConflict, http.StatusUnprocessableEntity, "idempotency_key_conflict", 0},
 	{message.ErrKeyConflict, http.StatusUnprocessableEntity, "idempotency_key_conflict", 0},
 	{errBusy, http.StatusTooManyRequests, "too_many_uploads", time.Second},

@@ -15,14 +15,17 @@ type batchSummary struct {
 	fileCount, succeededCount, positiveCount, unscannedCount, skippedCount, openCount, refusedCount, failedCount int
 	localCount                                                                                                   int // of the succeeded images
 	firstErr                                                                                                     error
-	lastReported                                                                                                 *client.Job // the latest job that has a survivor report
-	reportedBatch                                                                                                string      // the label of its request
+	unsafeReportIDs                                                                                              []string // of the jobs whose survivor reports were still on the handheld
+	reportedBatch                                                                                                string   // the label of the request of the latest job that has a survivor report
 }
 
 func (s *batchSummary) addJob(result batch.Result) {
 	s.fileCount++
 	if reported := cmp.Or(result.FrameJob, result.Job); reported != nil && reported.Report != nil {
-		s.lastReported, s.reportedBatch = reported, result.BatchLabel
+		s.reportedBatch = result.BatchLabel
+		if !batch.IsReportSafe(reported) {
+			s.unsafeReportIDs = append(s.unsafeReportIDs, reported.ID)
+		}
 	}
 	switch {
 	case result.Err != nil:

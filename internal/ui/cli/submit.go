@@ -23,7 +23,7 @@ import (
 const (
 	// batchRetryCount keeps a brief overload from refusing the rest of a batch within a second.
 	batchRetryCount = 5
-	// reportTimeout is how long the command waits for its last survivor report to leave the handheld.
+	// reportTimeout is how long the command waits for its survivor reports to leave the handheld.
 	reportTimeout = 3 * time.Second
 )
 
@@ -126,13 +126,16 @@ func (o *submitOptions) runCommand(command *cobra.Command, arguments []string) e
 	unreadableCount := output.summary.fileCount
 	err = batch.NewSubmitter(o.Options).SubmitFiles(ctx, paths, output.WriteResult)
 	output.summary.fileCount = unreadableCount + len(paths) // an interruption leaves some without an outcome
-	if err := output.finishBatch(err); err != nil {
-		return err
-	}
+	err = output.finishBatch(err)
 	if label := output.summary.reportedBatch; label != "" {
 		command.PrintErrf("The survivor reports form the batch %q.\n", label)
+	} else if err != nil && o.Request.Batch != "" && !o.Request.NoReport { // the jobs in progress may still report
+		command.PrintErrf("Any survivor reports form the batch %q.\n", o.Request.Batch)
 	}
-	return cmp.Or(output.summary.getError(), checkReport(command, handheld, output.summary.lastReported))
+	if err != nil {
+		return err
+	}
+	return cmp.Or(output.summary.getError(), checkReports(command, handheld, output.summary.unsafeReportIDs))
 }
 
 // selectScanTarget applies --scan-on. With auto, a command that waits for no result leaves all scans to the swarm.
@@ -158,24 +161,24 @@ func (o *submitOptions) watchDirectory(ctx context.Context, output *batchOutput)
 		return fmt.Errorf("find the directory of the journal of --watch: %w", err)
 	}
 	o.Request.AllowLate = true
-	return watch.ScanDirectory(ctx, batch.NewSubmitter(o.Options), o.watchedDirectory, filepath.Dir(profilePath), output)
+	return watch.ScanDirectory(ctx, o.Options, o.watchedDirectory, filepath.Dir(profilePath), output)
 }
 
-// checkReport warns if the report of reported, which may be nil, is still on the handheld, and fails if it cannot be
-// sent. Reports leave in order, so the last one stands for all.
-func checkReport(command *cobra.Command, handheld *client.Handheld, reported *client.Job) error {
-	if reported == nil {
-		return nil
-	}
-	current, err := handheld.AwaitReport(command.Context(), reported.ID, reportTimeout)
-	if err != nil || current.Report == nil {
-		return err
-	}
-	switch current.Report.State {
-	case client.ReportBlocked:
-		return fmt.Errorf("survivor report %w: %s", errRefused, escapeText(current.Report.Explanation))
-	case client.ReportPreparing, client.ReportQueued:
+// checkReports warns if the report of one of the jobs is still on the handheld, and fails if it cannot be sent. The latest is the likeliest.
+func checkReports(command *cobra.Command, handheld *client.Handheld, jobIDs []string) error {
+	deadline := time.Now().Add(reportTimeout)
+	for _, jobID := range slices.Backward(jobIDs) {
+		current, err := handheld.AwaitReport(command.Context(), jobID, max(time.Until(deadline), 0))
+		switch {
+		case err != nil:
+			return err
+		case batch.IsReportSafe(&current):
+			continue
+		case current.Report.State == client.ReportBlocked:
+			return fmt.Errorf("survivor report of %s %w: %s", escapeText(current.Name), errRefused, escapeText(current.Report.Explanation))
+		}
 		command.PrintErrf("warning: %s See `swarmnet status %s`.\n", escapeText(current.Report.Explanation), current.ID)
+		break
 	}
 	return nil
 }

@@ -36,7 +36,7 @@ func selectSwarm(t *testing.T, swarm *inprocess.Swarm) (profileDirectory string)
 	return profileDirectory
 }
 
-// watchUntil runs submit --watch until it has printed count jobs.
+// watchUntil runs submit --watch until it has printed count jobs. The command may fail only by naming a file whose line has an error.
 func watchUntil(t *testing.T, directory string, count int, flags ...string) (jobs []client.Job) {
 	ctx, cancel := context.WithCancel(inprocess.NewContext(t))
 	defer cancel()
@@ -45,16 +45,23 @@ func watchUntil(t *testing.T, directory string, count int, flags ...string) (job
 	root.SetOut(writer)
 	root.SetErr(io.Discard)
 	go func() { writer.CloseWithError(root.ExecuteContext(ctx)) }()
-	lines := bufio.NewScanner(reader)
+	lines, failedPath := bufio.NewScanner(reader), ""
 	for lines.Scan() {
 		var job client.Job
 		require.NoError(t, json.Unmarshal(lines.Bytes(), &job))
 		jobs = append(jobs, job)
+		var line struct{ File, Error string }
+		if require.NoError(t, json.Unmarshal(lines.Bytes(), &line)); line.Error != "" {
+			failedPath = line.File
+		}
 		if len(jobs) == count {
 			cancel()
 		}
 	}
-	require.NoError(t, lines.Err())
+	if err := lines.Err(); err != nil {
+		require.NotEmpty(t, failedPath, "%v", err)
+		require.ErrorContains(t, err, failedPath+`" has failed`)
+	}
 	require.Len(t, jobs, count)
 	return jobs
 }

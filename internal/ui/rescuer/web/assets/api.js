@@ -7,7 +7,7 @@ const TOKEN_KEY = "swarmnet.token";
 const REQUEST_TIMEOUT_MS = 60_000;
 const RETRY_DELAY_MS = 1000;
 // After "unauthorized", the request succeeds once the phone is paired again.
-const TRANSIENT_CODES = ["unavailable", "store_unreadable", "too_many_uploads", "too_many_jobs", "overloaded", "unauthorized"];
+const TRANSIENT_CODES = ["unavailable", "store_unreadable", "request_timeout", "too_many_uploads", "too_many_jobs", "overloaded", "unauthorized"];
 // The timeout of a repeated request doubles this often, and then starts again.
 const MAX_TIMEOUT_DOUBLINGS = 2;
 // The API's own text is for programmers.
