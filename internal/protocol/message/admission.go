@@ -32,7 +32,7 @@ type admissionQueue struct {
 	waiting      map[string]*pendingSubmission                  // by item ID
 	senders      ordered.Map[mesh.NodeID, []*pendingSubmission] // the same, in turn
 	waitingBytes int
-	isBacklogged bool // a submission had waited for its getReportDelay at the latest review
+	isBacklogged bool // a submission of a sender without a lag had waited for its getReportDelay at the latest review
 	admitted     ordered.Map[ID, *admission]
 	recipients   ordered.Map[mesh.NodeID, *recipientCredit]
 	reviewTimer  timer.Timer
@@ -44,6 +44,7 @@ type admission struct {
 	recipient             mesh.NodeID // 0 if there are several
 	arrivedAt, admittedAt time.Duration
 	isInWindow            bool
+	isFromLaggingSender   bool // it counts in the window of laggingSenders too
 	isOverdue             bool
 	isReported            bool // see reportSlowCopy
 }
@@ -61,7 +62,7 @@ func (c *Custodian) queueSubmission(s *pendingSubmission) {
 		c.reportSlowCopy(s.envelope.id)
 	case c.custody.CheckAdmission(s.item, len(s.item.Body)) != nil: // it gets a refusal
 		c.acceptSubmission(s)
-	case len(q.waiting) == 0 && c.flow.getDelay(s.arrivedAt) == 0 && c.hasRecipientCredit(s):
+	case len(q.waiting) == 0 && c.flow.getDelay(s.arrivedAt) == 0 && c.lagging.getDelay(sender, s.arrivedAt) == 0 && c.hasRecipientCredit(s):
 		c.admitSubmission(s)
 	case q.waitingBytes+len(s.item.Body) <= maxWaitingBytes:
 		c.Counters["message_submissions_waiting"]++
@@ -88,7 +89,7 @@ func (c *Custodian) reportSlowCopy(id ID) (isSent bool) {
 	return isSent
 }
 
-func (c *Custodian) sendWait(id ID) { c.sendGrant(id, c.getGrant()) }
+func (c *Custodian) sendWait(id ID) { c.sendGrant(id, c.getGrant(id.Sender.ID)) }
 
 // cancelWait tells the sender of s, if it knows of the wait, that this drone no longer has s.
 func (c *Custodian) cancelWait(s *pendingSubmission) {
@@ -126,9 +127,12 @@ func (c *Custodian) admitSubmission(s *pendingSubmission) {
 	if id, now := s.envelope.id, c.Clock.Now(); c.held[id] == nil { // it is refused, or lacks a predecessor
 		c.cancelWait(s)
 	} else if !c.queue.admitted.Has(id) {
-		c.queue.admitted.Set(id, &admission{recipient: s.item.Destination, arrivedAt: s.arrivedAt, admittedAt: now, isInWindow: true})
+		isLagging := c.lagging.hasSender(s.item.Origin)
+		c.queue.admitted.Set(id, &admission{recipient: s.item.Destination, arrivedAt: s.arrivedAt, admittedAt: now, isInWindow: true, isFromLaggingSender: isLagging})
 		c.queue.countAdmitted(s.item.Destination, 1)
-		c.flow.beginMessage(now)
+		if c.flow.beginMessage(now); isLagging {
+			c.lagging.window.beginMessage(now)
+		}
 	}
 }
 
@@ -156,7 +160,10 @@ func (c *Custodian) admitWaiting() {
 			return
 		}
 		queued := q.takeTurn()
-		if index := slices.IndexFunc(queued, c.hasRecipientCredit); index >= 0 {
+		if delay := c.lagging.getDelay(queued[0].item.Origin, c.Clock.Now()); delay > 0 {
+			c.timers.ScheduleWithin(&q.admitTimer, min(delay, reviewInterval))
+			blockedCount++
+		} else if index := slices.IndexFunc(queued, c.hasRecipientCredit); index >= 0 {
 			c.admitSubmission(queued[index])
 			blockedCount = 0
 		} else {
@@ -179,7 +186,9 @@ func (q *admissionQueue) takeTurn() []*pendingSubmission {
 func (c *Custodian) leaveWindow(admitted *admission) {
 	if now := c.Clock.Now(); admitted != nil && admitted.isInWindow {
 		admitted.isInWindow = false
-		c.flow.endMessage(now, now-admitted.admittedAt)
+		if c.flow.endMessage(now, now-admitted.admittedAt); admitted.isFromLaggingSender {
+			c.lagging.window.endMessage(now, now-admitted.admittedAt)
+		}
 	}
 	if len(c.queue.waiting) > 0 {
 		c.timers.ScheduleWithin(&c.queue.admitTimer, 0)
@@ -199,13 +208,13 @@ func (c *Custodian) endAdmission(id ID) {
 func (c *Custodian) reviewFlow() {
 	q, now := &c.queue, c.Clock.Now()
 	c.reviewAdmitted(now)
-	if c.flow.adaptLimit(now, len(q.waiting) > 0) {
+	if hasLaggingSender := c.lagging.adaptLimit(now, len(q.waiting) > 0); c.flow.adaptLimit(now, len(q.waiting) > 0) || hasLaggingSender {
 		c.Counters["message_flow_decreases"]++
 	}
 	q.expireCredits(now)
 	c.admitWaiting()
 	c.reviewWaiting(now)
-	if q.admitted.Len()+len(q.waiting)+q.recipients.Len() > 0 || c.flow.limit != c.flow.getIdleLimit() {
+	if q.admitted.Len()+len(q.waiting)+q.recipients.Len()+len(c.lagging.laggedAt) > 0 || c.flow.limit != c.flow.getIdleLimit() {
 		c.timers.ScheduleAfter(&q.reviewTimer, reviewInterval)
 	}
 }
@@ -250,7 +259,7 @@ func (c *Custodian) reviewWaiting(now time.Duration) {
 		_, isLinked := c.network.GetLink(sender)
 		for _, s := range slices.Clone(queued) {
 			isLong := now-s.arrivedAt >= s.getReportDelay()
-			if q.isBacklogged = q.isBacklogged || isLong; s.isReported && !isLinked {
+			if q.isBacklogged = q.isBacklogged || isLong && !c.lagging.hasSender(sender); s.isReported && !isLinked {
 				q.removeWaiting(s.item.ID)
 				c.cancelWait(s)
 			} else if !s.isReported && isLong {

@@ -33,8 +33,12 @@ func readCreditGrant(reader *wire.Reader) creditGrant {
 }
 
 // getGrant divides two windows among the senders that wait, so that one is ready while the other is on its way.
-func (c *Custodian) getGrant() creditGrant {
-	return creditGrant{max(int(2*c.flow.limit/float64(max(c.queue.senders.Len(), 1))), minSenderCredit), c.queue.isBacklogged}
+func (c *Custodian) getGrant(sender mesh.NodeID) creditGrant {
+	limit := c.flow.limit
+	if c.lagging.hasSender(sender) {
+		limit = min(limit, c.lagging.window.limit)
+	}
+	return creditGrant{max(int(2*limit/float64(max(c.queue.senders.Len(), 1))), minSenderCredit), c.queue.isBacklogged}
 }
 
 // senderCredit is the sender's knowledge of its drone's window.

@@ -52,6 +52,7 @@ type Custodian struct {
 	blocked    ordered.Map[addressedID, struct{}] // the messages of the next mark query
 	queryTimer timer.Timer
 	flow       flowWindow
+	lagging    laggingSenders
 	queue      admissionQueue
 
 	acknowledgedCount uint64
@@ -66,7 +67,7 @@ func NewCustodian(config CustodianConfig) *Custodian {
 	c := &Custodian{port: p, custody: config.Custody, marks: loadMarks(config.Store), dispatcher: &dispatcher{port: p, onRevoked: (*destination).abandonTasks}, held: map[ID]*heldMessage{}, deliveryCounts: map[mesh.Peer]int{}}
 	c.loader, c.ferry = newLoader(c.dispatcher, config.Topology, config.Navigator), newFerry(c.dispatcher, c.marks, config.Topology)
 	c.marks.log = config.Log
-	c.flow, c.queue.waiting = newFlowWindow(c.Clock.Now()), map[string]*pendingSubmission{}
+	c.flow, c.lagging, c.queue.waiting = newFlowWindow(c.Clock.Now()), newLaggingSenders(c.Clock.Now()), map[string]*pendingSubmission{}
 	c.queue.reviewTimer.Fire, c.queue.admitTimer.Fire = c.reviewFlow, c.admitWaiting
 	c.dispatcher.isReachable, c.dispatcher.onProbeSkipped = config.Topology.IsReachable, func() {}
 	c.dispatcher.onProbe, c.queryTimer.Fire = c.loader.handleSilence, c.queryBlocked

@@ -135,10 +135,15 @@ func TestGuaranteedRateFollowsTheCongestedResource(t *testing.T) {
 		c.network, c.JobShedShare = linkedNetwork{c.network, test.access, test.meshLink}, test.shedShare
 		c.sampleResources(&pendingSubmission{envelope: &envelope{}, item: &custody.Item{Body: make([]byte, sizeBytes)}, queuedAt: now - test.age}, test.lag)
 		if test.expectedRate == 0 {
-			require.Greater(t, c.flow.getCalmTime(now), congestionMemory, name)
+			require.Greater(t, min(c.flow.getCalmTime(now), c.lagging.window.getCalmTime(now)), congestionMemory, name)
 			continue
 		}
-		c.flow.roundTrip = time.Second
-		require.InEpsilon(t, test.expectedRate, c.flow.getGuaranteedLimit(now), 0.01, name)
+		window := &c.flow
+		if test.lag > 0 {
+			require.Greater(t, c.flow.getCalmTime(now), congestionMemory, "a sender's lag leaves the drone's window open")
+			window = &c.lagging.window
+		}
+		window.roundTrip = time.Second
+		require.InEpsilon(t, test.expectedRate, window.getGuaranteedLimit(now), 0.01, name)
 	}
 }

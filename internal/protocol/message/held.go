@@ -191,7 +191,7 @@ func (h *heldMessage) dropMessage() {
 
 func (h *heldMessage) sendReport(destination, partner mesh.NodeID) {
 	c := h.custodian
-	c.sendReport(destination, h.urgent && destination.IsHandheld(), report{h.id, partner, h.delivered, c.getGrant(), c.getFeedbackTimeout(false)})
+	c.sendReport(destination, h.urgent && destination.IsHandheld(), report{h.id, partner, h.delivered, c.getGrant(h.id.Sender.ID), c.getFeedbackTimeout(false)})
 }
 
 // reportProgress tells the sender what is stored and delivered, and releases a copy that no recipient waits for.
