@@ -132,13 +132,6 @@ func (v *Vehicle) getItems() []missionItem {
 	return v.mission.items
 }
 
-func (v *Vehicle) isReturning() bool {
-	items, current := v.getItems(), v.mission.current
-	return current < len(items) && slices.Contains([]common.MAV_CMD{
-		common.MAV_CMD_NAV_RETURN_TO_LAUNCH, common.MAV_CMD_NAV_LAND, common.MAV_CMD_NAV_VTOL_LAND,
-	}, items[current].command)
-}
-
 // SetFiledPlan sets the mission that is used while the autopilot has reported none.
 func (v *Vehicle) SetFiledPlan(plan *flight.Plan) {
 	v.filedItems = nil

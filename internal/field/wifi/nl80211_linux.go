@@ -5,6 +5,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/mdlayher/genetlink"
@@ -101,16 +104,28 @@ func (k *kernel) readRules() (country string, rules []rule, err error) {
 		return "", nil, fmt.Errorf("read the country's rules: %w", err)
 	}
 	entries, err := netlink.UnmarshalAttributes(attributes[unix.NL80211_ATTR_REG_RULES])
+	var stored []storedRule
 	for _, entry := range entries {
 		fields, fieldErr := decodeAttributes(entry.Data)
 		flags := decodeUint32(fields[unix.NL80211_ATTR_REG_RULE_FLAGS])
-		err, rules = errors.Join(err, fieldErr), append(rules, rule{
+		err, stored = errors.Join(err, fieldErr), append(stored, storedRule{rule{
 			startMHz: decodeUint32(fields[unix.NL80211_ATTR_FREQ_RANGE_START]) / 1000, endMHz: decodeUint32(fields[unix.NL80211_ATTR_FREQ_RANGE_END]) / 1000,
 			maxWidthMHz: decodeUint32(fields[unix.NL80211_ATTR_FREQ_RANGE_MAX_BW]) / 1000, maxEIRPDBm: float64(decodeUint32(fields[unix.NL80211_ATTR_POWER_RULE_MAX_EIRP])) / 100,
 			isIndoors: flags&unix.NL80211_RRF_NO_OUTDOOR != 0, isPassive: flags&(unix.NL80211_RRF_NO_IR|unix.NL80211_RRF_NO_OFDM) != 0, detectsRadar: flags&unix.NL80211_RRF_DFS != 0,
-		})
+		}, flags&unix.NL80211_RRF_AUTO_BW != 0})
 	}
-	return unix.ByteSliceToString(attributes[unix.NL80211_ATTR_REG_ALPHA2]), rules, err
+	_, hasDFSRegion := attributes[unix.NL80211_ATTR_DFS_REGION] // the kernel omits an unset one
+	return unix.ByteSliceToString(attributes[unix.NL80211_ATTR_REG_ALPHA2]), completeRules(stored, hasDFSRegion), err
+}
+
+// findKernelDatabase returns the path of the regulatory database that the kernel loads, which looks in firmware_class.path first.
+func findKernelDatabase() string {
+	directory, _ := os.ReadFile("/sys/module/firmware_class/parameters/path")
+	path := filepath.Join(strings.TrimSpace(string(directory)), filepath.Base(DefaultDatabasePath))
+	if _, err := os.Stat(path); err != nil || !filepath.IsAbs(path) {
+		return DefaultDatabasePath
+	}
+	return path
 }
 
 // readChannelPlan waits until the kernel has the rules of config.Country, and applies them to the configured channels.
@@ -121,10 +136,14 @@ func readChannelPlan(ctx context.Context, config *Config) (plan channelPlan, err
 	}
 	defer func() { err = errors.Join(err, k.Close()) }()
 	for deadline := time.Now().Add(countryTimeout); ctx.Err() == nil; time.Sleep(countryPollInterval) {
-		switch country, rules, err := k.readRules(); {
+		country, kernelRules, err := k.readRules()
+		if err != nil {
+			return plan, err
+		}
+		switch rules, isReady, err := selectRules(config.Country, findKernelDatabase(), country, kernelRules); {
 		case err != nil:
 			return plan, err
-		case country == config.Country:
+		case isReady:
 			return config.resolveChannels(rules)
 		case time.Now().After(deadline):
 			return plan, fmt.Errorf(`radio.wifi.country is %s, but the kernel has the rules of %s: check the code, that "swarmnet radios" runs, and that wireless-regdb is installed`, config.Country, country)

@@ -47,7 +47,7 @@ func ReadRules(path, country string) (Rules, error) {
 }
 
 // parseDatabase reads a table of countries, each with the offset of a list of the offsets of its rules.
-func parseDatabase(content []byte, country string) (rules []rule, err error) {
+func parseDatabase(content []byte, country string) (_ []rule, err error) {
 	if !bytes.HasPrefix(content, []byte(databaseHeader)) {
 		return nil, errors.New("expected a regulatory.db of version 20")
 	}
@@ -65,11 +65,11 @@ func parseDatabase(content []byte, country string) (rules []rule, err error) {
 			return nil, fmt.Errorf("there is no country %.20q: expected its two letters of ISO 3166, such as US, TZ or GB", country)
 		}
 	}
-	var list struct{ HeaderBytes, RuleCount uint8 }
+	var list struct{ HeaderBytes, RuleCount, DFSRegion uint8 }
 	decodeAt(offsetUnitBytes*int(entry.ListOffset), &list)
 	ruleOffsets := make([]uint16, list.RuleCount)
 	decodeAt(offsetUnitBytes*int(entry.ListOffset)+(int(list.HeaderBytes)+1)&^1, ruleOffsets)
-	var hasAutomaticWidth []bool
+	var rules []storedRule
 	for _, offset := range ruleOffsets {
 		var stored struct {
 			Length, Flags                 uint8
@@ -77,29 +77,12 @@ func parseDatabase(content []byte, country string) (rules []rule, err error) {
 			StartKHz, EndKHz, MaxWidthKHz uint32
 		}
 		decodeAt(offsetUnitBytes*int(offset), &stored)
-		rules, hasAutomaticWidth = append(rules, rule{
+		rules = append(rules, storedRule{rule{
 			startMHz: int(stored.StartKHz / 1000), endMHz: int(stored.EndKHz / 1000), maxWidthMHz: int(stored.MaxWidthKHz / 1000), maxEIRPDBm: float64(stored.MaxEIRPMBm) / 100,
 			isIndoors: stored.Flags&flagNoOutdoor != 0, isPassive: stored.Flags&(flagNoOFDM|flagNoInitiation) != 0, detectsRadar: stored.Flags&flagRadar != 0,
-		}), append(hasAutomaticWidth, stored.Flags&flagAutomaticWidth != 0)
+		}, stored.Flags&flagAutomaticWidth != 0})
 	}
-	for index := range rules {
-		if hasAutomaticWidth[index] {
-			rules[index].maxWidthMHz = measureAdjoiningRules(rules, index)
-		}
-	}
-	return rules, err
-}
-
-// measureAdjoiningRules returns the width in MHz of the gapless range around rules[index], which the kernel takes as an automatic width.
-func measureAdjoiningRules(rules []rule, index int) int {
-	first, last := index, index
-	for first > 0 && rules[first].startMHz <= rules[first-1].endMHz {
-		first--
-	}
-	for last+1 < len(rules) && rules[last+1].startMHz <= rules[last].endMHz {
-		last++
-	}
-	return rules[last].endMHz - rules[first].startMHz
+	return completeRules(rules, list.DFSRegion != 0), err
 }
 
 // ResolveChannels returns the channels of a completed config by role, or the error with which a node would refuse it.

@@ -24,6 +24,8 @@ func checkDatabase(t *testing.T, path string) {
 	assert.Contains(t, listNumbers("US", radio.RoleThird, 80), 100)
 	assert.NotContains(t, listNumbers("DE", radio.RoleMesh, 20), 36)
 	assert.Equal(t, []int{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13}, listNumbers("TZ", radio.RoleAccess, 20))
+	assert.NotContains(t, listNumbers("IN", radio.RoleThird, 80), 100, "the kernel detects no radar without a DFS region")
+	assert.Contains(t, listNumbers("IN", radio.RoleThird, 80), 149)
 	_, err := ReadRules(path, "UK")
 	assert.ErrorContains(t, err, `there is no country "UK"`)
 }
