@@ -19,9 +19,26 @@ import (
 // Polygon is an outer ring and then its holes. Each point has the longitude in X and the latitude in Y, and is not validated.
 type Polygon = [][]geo.Point
 
-// Shape is a feature or a placemark.
+// These limits bound the memory of a file before it is decoded. Files of real programs reach the limit of their size first.
+const (
+	// maxMarkupCount bounds the arrays of GeoJSON, or the tags and attributes of KML.
+	maxMarkupCount = 2_000_000
+	// maxShapePartCount bounds the objects or elements of one shape.
+	maxShapePartCount = 100_000
+	// maxUnreadCount bounds Shape.Unread.
+	maxUnreadCount = 20
+)
+
+// styleAttributes only say how a program draws or files a shape. They are in lower case.
+var styleAttributes = strings.Fields(`altitudemode begin class creator draworder end extrude fid fill fill-opacity folderid gpstype icon id labelvisible layer objectid ogc_fid path pattern
+	shape_area shape_leng shape_length snippet stroke stroke-opacity stroke-width stylehash stylemaphash styleurl tessellate timestamp updated visibility visible`)
+
+// Shape is a feature or a placemark. A last one without polygons stands for all those of a document that have none.
 type Shape struct {
+	// Description is plain text.
 	Name, Description string
+	// Unread names the first of its other attributes that have a value, and of the document's overlays and links.
+	Unread []string
 	// Polygons includes each line that ends where it starts.
 	Polygons []Polygon
 	// OtherCount is the number of its points and other lines.
@@ -36,10 +53,38 @@ func (s *Shape) addLine(line []geo.Point) {
 	}
 }
 
+func (s *Shape) addUnread(part string) {
+	if len(s.Unread) < maxUnreadCount && !slices.Contains(s.Unread, part) {
+		s.Unread = append(s.Unread, part)
+	}
+}
+
+func (s *Shape) addAttribute(name string) {
+	if !slices.Contains(styleAttributes, strings.ToLower(name)) {
+		s.addUnread(fmt.Sprintf("the attribute %.40q", name))
+	}
+}
+
+// document collects shapes, and keeps only a count of those without polygons.
+type document struct {
+	shapes []Shape
+	rest   Shape
+}
+
+func (d *document) addShape(s Shape) {
+	if s.Polygons == nil {
+		d.rest.OtherCount += s.OtherCount
+	} else {
+		d.shapes = append(d.shapes, s)
+	}
+}
+
+func (d *document) listShapes() []Shape { return append(d.shapes, d.rest) }
+
 // Parse returns the shapes of a file in their order. maxBytes bounds the KML of an archive.
 func Parse(content []byte, maxBytes uint64) (shapes []Shape, err error) {
 	if !bytes.HasPrefix(content, []byte("PK")) {
-		return parseText(content)
+		return parseText(content, nil)
 	}
 	if shapes, err = parseKMZ(content, maxBytes); err != nil {
 		return nil, fmt.Errorf("invalid KMZ: %w", err)
@@ -47,12 +92,13 @@ func Parse(content []byte, maxBytes uint64) (shapes []Shape, err error) {
 	return shapes, nil
 }
 
-func parseText(content []byte) ([]Shape, error) {
+// parseText takes the names of the KML files that are read beside content.
+func parseText(content []byte, siblingNames map[string]bool) ([]Shape, error) {
 	switch text := strings.TrimSpace(input.DecodeText(content)); {
 	case strings.HasPrefix(text, "{"):
 		return parseGeoJSON(text)
 	case strings.HasPrefix(text, "<"):
-		return parseKML(text)
+		return parseKML(text, siblingNames)
 	}
 	return nil, errors.New("expected a GeoJSON, KML or KMZ file")
 }
@@ -69,7 +115,10 @@ func parseKMZ(content []byte, maxBytes uint64) (shapes []Shape, err error) {
 	if len(entries) == 0 {
 		return nil, errors.New("the archive has no .kml file: export the area as GeoJSON, KML or KMZ")
 	}
-	remainingBytes := maxBytes
+	remainingBytes, names := maxBytes, map[string]bool{}
+	for _, entry := range entries {
+		names[path.Base(entry.Name)] = true
+	}
 	for _, entry := range entries {
 		if entry.UncompressedSize64 > remainingBytes { // the reader fails for an entry that exceeds its stated size
 			return nil, fmt.Errorf("its KML has over %d MiB", maxBytes>>20)
@@ -79,8 +128,8 @@ func parseKMZ(content []byte, maxBytes uint64) (shapes []Shape, err error) {
 		if err != nil {
 			return nil, err
 		}
-		document, readErr := io.ReadAll(reader)
-		added, err := parseText(document)
+		text, readErr := io.ReadAll(reader)
+		added, err := parseText(text, names)
 		if err = cmp.Or(readErr, reader.Close(), err); err != nil {
 			return nil, fmt.Errorf("%.60q: %w", entry.Name, err)
 		}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path"
 	"regexp"
 	"strconv"
 	"strings"
@@ -16,25 +17,69 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/geo"
 )
 
+// maxDepth bounds the nesting of elements.
+const maxDepth = 200
+
 // spacedComma matches the spaces that KML forbids within a tuple, and that Google Earth tolerates.
 var spacedComma = regexp.MustCompile(`\s*,\s*`)
 
 // kmlGeometry is a Placemark or a MultiGeometry.
 type kmlGeometry struct {
-	Name        string `xml:"name"`
-	Description string `xml:"description"`
+	Name        kmlText        `xml:"name"`
+	Description kmlText        `xml:"description"`
+	Data        []kmlAttribute `xml:"ExtendedData>Data"`
+	SimpleData  []kmlAttribute `xml:"ExtendedData>SchemaData>SimpleData"`
 	Polygons    []struct {
 		Outer string   `xml:"outerBoundaryIs>LinearRing>coordinates"`
 		Inner []string `xml:"innerBoundaryIs>LinearRing>coordinates"`
 	} `xml:"Polygon"`
-	Lines  []string      `xml:"LineString>coordinates"`
-	Rings  []string      `xml:"LinearRing>coordinates"`
-	Points []struct{}    `xml:"Point"`
-	Tracks []struct{}    `xml:"Track"`
-	Parts  []kmlGeometry `xml:"MultiGeometry"`
+	Lines       []string      `xml:"LineString>coordinates"`
+	Rings       []string      `xml:"LinearRing>coordinates"`
+	Points      []struct{}    `xml:"Point"`
+	Tracks      []struct{}    `xml:"Track"`
+	MultiTracks []struct{}    `xml:"MultiTrack"`
+	Models      []struct{}    `xml:"Model"`
+	Parts       []kmlGeometry `xml:"MultiGeometry"`
 }
 
-func parseKML(text string) (shapes []Shape, err error) {
+// kmlAttribute is a Data or a SimpleData.
+type kmlAttribute struct {
+	Name  string  `xml:"name,attr"`
+	Text  string  `xml:",chardata"`
+	Value kmlText `xml:"value"`
+}
+
+// kmlText is the content of an element. It keeps the tags of child elements, which authors write without escaping them.
+type kmlText string
+
+// UnmarshalXML implements xml.Unmarshaler.
+func (t *kmlText) UnmarshalXML(decoder *xml.Decoder, _ xml.StartElement) error {
+	var text strings.Builder
+	for depth := 0; ; {
+		token, err := decoder.Token()
+		switch token := token.(type) {
+		case nil:
+			return err
+		case xml.CharData:
+			text.Write(token)
+		case xml.StartElement:
+			depth++
+			text.WriteString("<" + token.Name.Local)
+			for _, attribute := range token.Attr {
+				fmt.Fprintf(&text, " %s=%q", attribute.Name.Local, attribute.Value)
+			}
+			text.WriteByte('>')
+		case xml.EndElement:
+			if depth--; depth < 0 {
+				*t = kmlText(text.String())
+				return nil
+			}
+			text.WriteString("</" + token.Name.Local + ">")
+		}
+	}
+}
+
+func newKMLDecoder(text string) *xml.Decoder {
 	decoder := xml.NewDecoder(strings.NewReader(text))
 	decoder.Entity = xml.HTMLEntity
 	decoder.CharsetReader = func(label string, reader io.Reader) (io.Reader, error) {
@@ -43,26 +88,78 @@ func parseKML(text string) (shapes []Shape, err error) {
 		}
 		return charset.NewReaderLabel(label, reader)
 	}
-	for {
-		token, err := decoder.Token()
-		if errors.Is(err, io.EOF) {
-			return shapes, nil
-		}
-		var placemark kmlGeometry
-		if start, isStart := token.(xml.StartElement); isStart && start.Name.Local == "Placemark" {
-			err = decoder.DecodeElement(&placemark, &start)
-		} else if err == nil {
-			continue
-		}
-		if err != nil {
-			return nil, fmt.Errorf("invalid KML: %w", err)
-		}
-		s := Shape{Name: strings.TrimSpace(placemark.Name), Description: placemark.Description}
-		if err := s.addKML(placemark); err != nil {
-			return nil, fmt.Errorf("invalid KML in shape %.60q: %w", s.Name, err)
-		}
-		shapes = append(shapes, s)
+	return decoder
+}
+
+// checkKMLSize refuses a document whose decoding would take too much memory. It leaves errors of the syntax to the decoding.
+func checkKMLSize(text string) error {
+	if count := strings.Count(text, "<") + strings.Count(text, "="); count > maxMarkupCount {
+		return fmt.Errorf("it has %d tags and attributes, expected at most %d: split it", count, maxMarkupCount)
 	}
+	decoder := newKMLDecoder(text)
+	var depth, placemarkDepth, partCount int
+	for {
+		switch token, _ := decoder.RawToken(); token := token.(type) {
+		case nil:
+			return nil
+		case xml.StartElement:
+			if depth++; placemarkDepth == 0 && token.Name.Local == "Placemark" {
+				placemarkDepth, partCount = depth, 0
+			}
+			if placemarkDepth > 0 && token.Name.Local != "when" && token.Name.Local != "coord" { // a track's points take no memory
+				partCount++
+			}
+			if depth > maxDepth || partCount > maxShapePartCount {
+				return fmt.Errorf("expected at most %d levels of elements, and %d elements in a placemark", maxDepth, maxShapePartCount)
+			}
+		case xml.EndElement:
+			if depth--; depth < placemarkDepth {
+				placemarkDepth = 0
+			}
+		}
+	}
+}
+
+func parseKML(text string, siblingNames map[string]bool) ([]Shape, error) {
+	var parsed document
+	decoder, err := newKMLDecoder(text), checkKMLSize(text)
+	for err == nil {
+		var token xml.Token
+		if token, err = decoder.Token(); errors.Is(err, io.EOF) {
+			return parsed.listShapes(), nil
+		}
+		switch start, _ := token.(xml.StartElement); start.Name.Local {
+		case "Placemark":
+			var placemark kmlGeometry
+			if err = decoder.DecodeElement(&placemark, &start); err == nil {
+				err = parsed.addPlacemark(placemark)
+			}
+		case "NetworkLink":
+			var link struct {
+				Address string `xml:"Link>href"`
+			}
+			if err = decoder.DecodeElement(&link, &start); strings.Contains(link.Address, "://") || !siblingNames[path.Base(strings.TrimSpace(link.Address))] {
+				parsed.rest.addUnread("a link to another file")
+			}
+		case "GroundOverlay", "PhotoOverlay":
+			parsed.rest.addUnread("an image overlay")
+		}
+	}
+	return nil, fmt.Errorf("invalid KML: %w", err)
+}
+
+func (d *document) addPlacemark(placemark kmlGeometry) error {
+	s := Shape{Name: strings.TrimSpace(string(placemark.Name)), Description: convertDescription(string(placemark.Description))}
+	for _, attribute := range append(placemark.Data, placemark.SimpleData...) {
+		if text := strings.TrimSpace(attribute.Text + string(attribute.Value)); text != "" && text != s.Name && text != s.Description {
+			s.addAttribute(attribute.Name)
+		}
+	}
+	if err := s.addKML(placemark); err != nil {
+		return fmt.Errorf("in shape %.60q: %w", s.Name, err)
+	}
+	d.addShape(s)
+	return nil
 }
 
 func (s *Shape) addKML(geometry kmlGeometry) (err error) {
@@ -79,7 +176,7 @@ func (s *Shape) addKML(geometry kmlGeometry) (err error) {
 	for _, line := range parseRings(append(geometry.Lines, geometry.Rings...)...) {
 		s.addLine(line)
 	}
-	s.OtherCount += len(geometry.Points) + len(geometry.Tracks)
+	s.OtherCount += len(geometry.Points) + len(geometry.Tracks) + len(geometry.MultiTracks) + len(geometry.Models)
 	for _, part := range geometry.Parts {
 		err = cmp.Or(err, s.addKML(part))
 	}

@@ -64,6 +64,14 @@ func (l *Log) AddSectors(ctx context.Context, sectors []client.Marker, operator 
 	return l.addSectors(ctx, sectors, operator)
 }
 
+func adoptSectorUIDs(sectors []client.Marker, existing []*fold.Incident) []client.Marker {
+	markers := make([]client.Marker, len(existing))
+	for index, record := range existing {
+		markers[index] = *record.GetMarker()
+	}
+	return sector.AdoptUIDs(sectors, markers)
+}
+
 func (l *Log) addSectors(ctx context.Context, sectors []client.Marker, operator string) (ids []string, addedCount int, err error) {
 	if err := cmp.Or(validateOperator(operator), l.applyPending(ctx)); err != nil {
 		return nil, 0, err
@@ -77,7 +85,7 @@ func (l *Log) addSectors(ctx context.Context, sectors []client.Marker, operator 
 		hasID[record.ID], hasName[strings.ToLower(record.Name)] = true, true
 	}
 	var added []client.Marker
-	for _, marker := range sectors {
+	for _, marker := range adoptSectorUIDs(sectors, existing) {
 		id := fold.MarkerPrefix + marker.UID
 		if ids = append(ids, id); hasID[id] {
 			continue
@@ -111,7 +119,7 @@ func (l *Log) UpdateSectorDescriptions(ctx context.Context, sectors []client.Mar
 		return nil, err
 	}
 	descriptions := map[string]string{}
-	for _, marker := range sectors {
+	for _, marker := range adoptSectorUIDs(sectors, existing) {
 		descriptions[marker.UID] = cmp.Or(descriptions[marker.UID], marker.Remarks)
 	}
 	for _, record := range existing {

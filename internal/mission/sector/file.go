@@ -3,7 +3,9 @@ package sector
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/geofile"
@@ -15,6 +17,7 @@ const (
 	// maxCornerCount bounds the work of simplifying the outlines of one file.
 	maxCornerCount  = 200_000
 	maxRemarksRunes = 1000
+	maxUnreadCount  = 20
 )
 
 // ParseFile returns the polygons of a GeoJSON, KML or KMZ file as sectors. Each note names something that it has left out or changed.
@@ -24,8 +27,14 @@ func ParseFile(file []byte) (sectors []client.Marker, notes []string, err error)
 		return nil, nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	var otherCount, shapeCount, cornerCount int
+	var unread []string
 	for _, parsed := range shapes {
 		otherCount += parsed.OtherCount
+		for _, part := range parsed.Unread {
+			if len(unread) < maxUnreadCount && !slices.Contains(unread, part) {
+				unread = append(unread, part)
+			}
+		}
 		for index, rings := range parsed.Polygons {
 			var outline client.Outline
 			for _, corner := range append(rings, nil)[0] {
@@ -34,9 +43,10 @@ func ParseFile(file []byte) (sectors []client.Marker, notes []string, err error)
 			if shapeCount, cornerCount = shapeCount+1, cornerCount+len(outline); shapeCount > MaxCount || cornerCount > maxCornerCount {
 				return nil, nil, fmt.Errorf("%w: the file has over %d polygons or over %d corners; split it", ErrInvalid, MaxCount, maxCornerCount)
 			}
-			name := parsed.Name
+			name, nameLimit := parsed.Name, maxNameRunes
 			if len(parsed.Polygons) > 1 && name != "" {
-				name = fmt.Sprintf("%.*s %d", maxNameRunes-8, name, index+1)
+				nameLimit -= 8
+				name = fmt.Sprintf("%.*s %d", nameLimit, name, index+1)
 			}
 			marker, toleranceM, err := New(name, outline)
 			label := fmt.Sprintf("%.80q", cmp.Or(name, fmt.Sprint("polygon ", shapeCount)))
@@ -50,15 +60,22 @@ func ParseFile(file []byte) (sectors []client.Marker, notes []string, err error)
 			if len(rings) > 1 {
 				notes = append(notes, fmt.Sprintf("The sector %s includes the holes of its polygon.", label))
 			}
-			marker.Remarks = strings.TrimSpace(parsed.Description)
-			if runes := []rune(marker.Remarks); len(runes) > maxRemarksRunes {
-				marker.Remarks = string(runes[:maxRemarksRunes]) + "…"
+			if utf8.RuneCountInString(parsed.Name) > nameLimit {
+				notes = append(notes, fmt.Sprintf("The name of %s is cut after %d characters.", label, nameLimit))
+			}
+			marker.Remarks = fmt.Sprintf("%.*s", maxRemarksRunes, parsed.Description)
+			if rest := parsed.Description[len(marker.Remarks):]; rest != "" {
+				marker.Remarks += "…"
+				notes = append(notes, fmt.Sprintf("The description of %s is cut after %d characters, before %.200q.", label, maxRemarksRunes, rest))
 			}
 			sectors = append(sectors, marker)
 		}
 	}
 	if otherCount > 0 {
 		notes = append(notes, fmt.Sprintf("Points and lines are no sectors, so it has left out %d.", otherCount))
+	}
+	if unread != nil {
+		notes = append(notes, fmt.Sprintf("A sector has only a name, a description and an outline, so it has left out %s.", strings.Join(unread, ", ")))
 	}
 	if len(sectors) == 0 {
 		return nil, nil, fmt.Errorf("%w: the file has no usable polygon. %s", ErrInvalid, strings.Join(notes[:min(len(notes), 3)], " "))

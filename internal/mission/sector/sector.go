@@ -3,6 +3,7 @@
 package sector
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -133,4 +134,32 @@ func New(name string, outline client.Outline) (marker client.Marker, toleranceM 
 	}
 	marker.UID = fmt.Sprintf("%s%.12x", uidPrefix, sha256.Sum256(fmt.Append(nil, marker.Name, marker.Outline)))
 	return marker, toleranceM, nil
+}
+
+// getContentKey is equal for sectors with one name and one outline, whichever its direction and its first corner.
+func getContentKey(marker client.Marker) string {
+	compareCorners := func(a, b [2]float64) int { return slices.Compare(a[:], b[:]) }
+	if len(marker.Outline) == 0 {
+		return marker.UID
+	}
+	var outline client.Outline
+	for _, corner := range marker.Outline {
+		outline = append(outline, [2]float64{roundDegrees(corner[0]), roundDegrees(corner[1])})
+	}
+	first := slices.Index(outline, slices.MinFunc(outline, compareCorners))
+	if outline = slices.Concat(outline[first:], outline[:first]); compareCorners(outline[len(outline)-1], outline[1%len(outline)]) < 0 {
+		slices.Reverse(outline[1:])
+	}
+	return fmt.Sprint(strings.ToLower(marker.Name), outline)
+}
+
+// AdoptUIDs returns sectors, in which each that has the name and the outline of one of existing, or of an earlier one, has the UID of that.
+func AdoptUIDs(sectors, existing []client.Marker) (adopted []client.Marker) {
+	uids := map[string]string{}
+	for _, marker := range slices.Concat(existing, sectors) {
+		key := getContentKey(marker)
+		marker.UID = cmp.Or(uids[key], marker.UID)
+		uids[key], adopted = marker.UID, append(adopted, marker)
+	}
+	return adopted[len(existing):]
 }

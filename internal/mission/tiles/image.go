@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"golang.org/x/image/draw"
+	"golang.org/x/image/math/f64"
 	_ "golang.org/x/image/webp" // registers the format
 )
 
@@ -16,6 +17,11 @@ const (
 	minTilePixels, maxTilePixels = 64, 1024
 	overviewQuality              = 85
 )
+
+type encodedTile struct {
+	Key
+	encoded []byte
+}
 
 // decodeTile refuses what a browser would not draw as a tile.
 func decodeTile(key Key, encoded []byte) (image.Image, error) {
@@ -44,9 +50,19 @@ func listChildren(parent Key) (children [4]Key) {
 	return children
 }
 
-// drawOverview returns the tile parent, from the tiles of listChildren. It is transparent where one of them is nil.
-func drawOverview(parent Key, children [4][]byte, sidePixels int) ([]byte, error) {
+// drawOverview returns the tile parent, from the tiles of listChildren. Where one of them is nil, it shows its part of ancestor, or is transparent.
+func drawOverview(parent Key, children [4][]byte, ancestor encodedTile, sidePixels int) ([]byte, error) {
 	overview, half := image.NewRGBA(image.Rect(0, 0, sidePixels, sidePixels)), sidePixels/2
+	if ancestor.encoded != nil {
+		background, err := decodeTile(ancestor.Key, ancestor.encoded)
+		if err != nil {
+			return nil, err
+		}
+		tileCount := 1 << (parent.Zoom - ancestor.Zoom) // along one side of ancestor
+		scale := float64(tileCount*sidePixels) / float64(background.Bounds().Dx())
+		transform := f64.Aff3{scale, 0, -float64(parent.X % tileCount * sidePixels), 0, scale, -float64(parent.Y % tileCount * sidePixels)}
+		draw.ApproxBiLinear.Transform(overview, transform, background, background.Bounds(), draw.Src, nil)
+	}
 	for index, key := range listChildren(parent) {
 		if children[index] == nil {
 			continue
@@ -56,7 +72,7 @@ func drawOverview(parent Key, children [4][]byte, sidePixels int) ([]byte, error
 			return nil, err
 		}
 		// At half the size, this interpolation is the mean of four pixels.
-		draw.ApproxBiLinear.Scale(overview, image.Rect(index%2*half, index/2*half, half+index%2*(sidePixels-half), half+index/2*(sidePixels-half)), child, child.Bounds(), draw.Src, nil)
+		draw.ApproxBiLinear.Scale(overview, image.Rect(index%2*half, index/2*half, half+index%2*(sidePixels-half), half+index/2*(sidePixels-half)), child, child.Bounds(), draw.Over, nil)
 	}
 	var encoded bytes.Buffer
 	var err error

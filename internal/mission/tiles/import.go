@@ -174,8 +174,16 @@ func (i *importer) addOverviewBatch(parents []Key) (err error) {
 				return errors.Join(err, painters.Wait())
 			}
 		}
+		// The levels above parent still have only the file's own tiles.
+		ancestor := encodedTile{Key: parent}
+		for ancestor.encoded == nil && ancestor.Zoom > i.description.MinZoom {
+			ancestor.Key = Key{ancestor.Zoom - 1, ancestor.X / 2, ancestor.Y / 2}
+			if ancestor.encoded, err = readTile(i.ctx, i.transaction, ancestor.Key); err != nil {
+				return errors.Join(err, painters.Wait())
+			}
+		}
 		painters.Go(func() (err error) {
-			overviews[index], err = drawOverview(parent, children, i.description.TilePixels)
+			overviews[index], err = drawOverview(parent, children, ancestor, i.description.TilePixels)
 			return err
 		})
 	}

@@ -2,6 +2,7 @@ package tiles
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"database/sql"
 	"errors"
@@ -30,6 +31,8 @@ var errVector = errors.New("it has vector tiles, expected raster tiles in PNG, J
 type source struct {
 	database *sql.DB
 	metadata map[string]string
+	// countsFromNorth holds for a file whose rows contradict the specification; see findRowDirection.
+	countsFromNorth bool
 }
 
 // checkFile refuses what its size or its first bytes rule out.
@@ -63,15 +66,27 @@ func openSource(ctx context.Context, path string) (*source, error) {
 	if err := checkFile(path); err != nil {
 		return nil, err
 	}
-	database, err := openDatabase(path, "mode=ro&_pragma=trusted_schema(0)")
+	parameters := "mode=ro&_pragma=trusted_schema(0)"
+	if !hasContent(path+"-wal") && !hasContent(path+"-journal") {
+		parameters += "&immutable=1" // otherwise a file in WAL mode needs a writable directory
+	}
+	database, err := openDatabase(path, parameters)
 	if err != nil {
 		return nil, err
 	}
-	opened := &source{database, map[string]string{}}
-	if err := opened.readMetadata(ctx); err != nil {
+	opened := &source{database: database, metadata: map[string]string{}}
+	if err = opened.readMetadata(ctx); err == nil {
+		err = cmp.Or(checkProjection(opened.metadata), opened.findRowDirection(ctx))
+	}
+	if err != nil {
 		return nil, errors.Join(err, database.Close())
 	}
 	return opened, nil
+}
+
+func hasContent(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.Size() > 0
 }
 
 func wrapDamage(err error) error {
@@ -91,7 +106,7 @@ func (s *source) readMetadata(ctx context.Context) error {
 	if err != nil || !hasMetadata {
 		return wrapDamage(err)
 	}
-	for _, name := range []string{"attribution", "format", "scheme"} {
+	for _, name := range []string{"attribution", "format", "scheme", "bounds", "center", "crs", "srs", "projection", "profile"} {
 		var value sql.NullString
 		err := s.database.QueryRowContext(ctx, "SELECT substr(value, 1, 65536) FROM metadata WHERE lower(name) = ?", name).Scan(&value)
 		if err != nil && !errors.Is(err, sql.ErrNoRows) {
@@ -143,7 +158,7 @@ func (s *source) visitTiles(ctx context.Context, visit func(Key, []byte) error) 
 		case size > maxTileBytes:
 			return fmt.Errorf("its tile %s has %d bytes, expected at most %d", key, size, maxTileBytes)
 		}
-		if !strings.EqualFold(s.metadata["scheme"], "xyz") { // some tools write this instead of following the specification
+		if !s.countsFromNorth {
 			key = key.flipRow()
 		}
 		if err := visit(key, encoded); err != nil {

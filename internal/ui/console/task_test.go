@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
@@ -85,6 +86,22 @@ func TestRepeatedImportUpdatesADescription(t *testing.T) {
 			require.Equal(m.t, "Flooded", sectors[0].Text)
 		}
 		require.Equal(m.t, "Flooded", listTasks(m.nodes[1], new(""))[0].Marker.Remarks)
+	})
+}
+
+func TestImportRecognizesAnExportedSectorAndNamesARenamedOne(t *testing.T) {
+	runMission(t, func(m *mission) {
+		post := m.nodes[firstPost]
+		importFile := func(outline client.Outline) sectorChange {
+			return postJSON[sectorChange](post, "sector-files", map[string]any{
+				"properties": map[string]any{"name": "A"}, "geometry": map[string]any{"type": "Polygon", "coordinates": []any{outline}},
+			}, http.StatusOK)
+		}
+		outline := newSquare(0)
+		drawn := postJSON[sectorChange](post, "sectors", map[string]any{"outline": outline}, http.StatusOK)
+		slices.Reverse(outline)
+		require.Equal(m.t, sectorChange{IDs: drawn.IDs}, importFile(outline))
+		require.Equal(m.t, []string{`The sector "A" of the file is named "A (2)".`}, importFile(newSquare(1)).Notes)
 	})
 }
 

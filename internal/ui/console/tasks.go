@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
+	"strings"
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/mission/fold"
@@ -89,6 +91,15 @@ func (c *Console) importSectors(request *http.Request) (change sectorChange, err
 	names, err := c.config.Incidents.UpdateSectorDescriptions(request.Context(), sectors, operator)
 	for _, name := range names {
 		change.Notes = append(change.Notes, fmt.Sprintf("%s has a new description.", name))
+	}
+	if err != nil {
+		return change, err
+	}
+	_, records, err := c.config.Incidents.ListWork(request.Context())
+	for _, record := range records {
+		if index := slices.Index(change.IDs, record.ID); index >= 0 && sectors[index].Name != "" && !strings.EqualFold(sectors[index].Name, record.Name) {
+			change.Notes = append(change.Notes, fmt.Sprintf("The sector %q of the file is named %q.", sectors[index].Name, record.Name))
+		}
 	}
 	return change, err
 }

@@ -1,0 +1,67 @@
+package tiles
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// The tile 14/9819/8472 covers 6.16 S, 35.75 E. Its row from the south is 7911.
+func importTile(t *testing.T, row int, metadata ...string) (Description, error) {
+	statements := fmt.Sprintf("%s INSERT INTO tiles VALUES (14, 9819, %d, ?1);", plainSchema, row)
+	for index := 0; index < len(metadata); index += 2 {
+		statements += fmt.Sprintf("INSERT INTO metadata VALUES ('%s', '%s');", metadata[index], metadata[index+1])
+	}
+	return ImportFile(t.Context(), t.TempDir(), writeDatabase(t, statements, encodeImage(t, 256, 256)))
+}
+
+func TestStatedPositionDecidesTheDirectionOfTheRows(t *testing.T) {
+	for _, row := range []int{7911, 8472} {
+		for _, scheme := range []string{"", "tms", "xyz"} {
+			for name, value := range map[string]string{"bounds": "35.74, -6.17, 35.76, -6.15", "center": "35.75,-6.16,14"} {
+				description, err := importTile(t, row, "scheme", scheme, name, value)
+				require.NoError(t, err)
+				require.True(t, description.Bounds.Contains(-6.16, 35.75), "row %d, scheme %q, %s: %v", row, scheme, name, description.Bounds)
+			}
+		}
+	}
+	for row, scheme := range map[int]string{7911: "", 8472: "xyz"} {
+		description, err := importTile(t, row, "scheme", scheme, "bounds", "-180,-85,180,85")
+		require.NoError(t, err)
+		require.True(t, description.Bounds.Contains(-6.16, 35.75), scheme)
+	}
+}
+
+func TestMapInAnotherProjectionIsRefused(t *testing.T) {
+	for _, entry := range [][2]string{{"crs", "EPSG:3395"}, {"srs", "EPSG:4326"}, {"profile", "geodetic"}, {"projection", "EPSG:32736"}} {
+		_, err := importTile(t, 7911, entry[0], entry[1])
+		require.ErrorContains(t, err, fmt.Sprintf("its %s is %q, expected Web Mercator", entry[0], entry[1]))
+	}
+	for _, entry := range [][2]string{{"crs", "EPSG:3857"}, {"srs", "epsg:900913"}, {"profile", "mercator"}, {"crs", `PROJCS["WGS 84 / Pseudo-Mercator"]`}} {
+		_, err := importTile(t, 7911, entry[0], entry[1])
+		require.NoError(t, err, entry)
+	}
+}
+
+func TestOverviewShowsTheRegionAroundADetailedArea(t *testing.T) {
+	directory := t.TempDir()
+	// 10/613/529 covers 5.97 to 6.32 S, and its lower half is blue.
+	_, err := ImportFile(t.Context(), directory, writeDatabase(t, plainSchema+"INSERT INTO tiles VALUES (10, 613, 494, ?1), (14, 9819, 7911, ?1)", encodeImage(t, 256, 256)))
+	require.NoError(t, err)
+	atlas := openAtlas(t, directory)
+	requireColor(t, atlas, 11, -6.25, 35.80, blue)
+	requireColor(t, atlas, 12, -6.20, 35.70, blue)
+	requireColor(t, atlas, 11, -6.145, 35.76, red)
+}
+
+func TestImportOfAMapInWALModeWritesNothingBesideIt(t *testing.T) {
+	path := writeDatabase(t, "PRAGMA journal_mode = WAL;"+plainSchema+"INSERT INTO tiles VALUES (14, 9819, 7911, ?1)", encodeImage(t, 256, 256))
+	_, err := ImportFile(t.Context(), t.TempDir(), path)
+	require.NoError(t, err)
+	entries, err := os.ReadDir(filepath.Dir(path))
+	require.NoError(t, err)
+	require.Len(t, entries, 1)
+}
