@@ -62,7 +62,13 @@ type Delivery struct {
 	// MayBeRepeat marks a message that is older than the handheld's disk, and that an earlier disk may have had if there was one.
 	// Unlike one with FlagMaybeRepeat, it is in the ordered list.
 	MayBeRepeat bool `json:"maybe_repeat,omitempty"`
+	// ResendOf is set if a handheld that this one has replaced, or the members before this one, were sent the message first.
+	// It is the ID of that message, and SentAt is its time, so later messages of its sender may have been listed.
+	ResendOf string `json:"resend_of,omitempty"`
 }
+
+// ResendLabel is shown with a delivery that has ResendOf.
+const ResendLabel = "sent again, may be older than the messages above"
 
 // GetShownTime returns the time at which the message was sent, or that of its arrival if the sender's clock is ahead.
 func (d Delivery) GetShownTime() time.Time {

@@ -10,7 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/mission/replica"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/store"
@@ -147,15 +146,15 @@ func (u User) getMessage(id string) (message.Status, error) {
 	return status, err
 }
 
-// IsAwaitingPosts reports whether the outbox has the message id, and no receipt of a command post for it.
+// IsAwaitingPosts reports whether the outbox has the message id, and no command post has confirmed it by a receipt, or its event by a comparison.
 func (o *Outbox) IsAwaitingPosts(ctx context.Context, id string) (bool, error) {
-	status, err := readOnLoop(ctx, o.handheld, func() (message.Status, error) { return o.member.Messages.ReadStatus(id) })
-	if errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrCorrupt) {
-		return false, nil
-	}
-	return err == nil && !slices.ContainsFunc(o.handheld.GetRoster().ListCommandPosts(), func(post mesh.NodeID) bool {
-		return slices.Contains(status.Audience, post) && !slices.Contains(status.Undelivered, post)
-	}), err
+	return readOnLoop(ctx, o.handheld, func() (bool, error) {
+		status, err := o.member.Messages.ReadStatus(id)
+		if errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrCorrupt) {
+			return false, nil
+		}
+		return err == nil && len(o.handheld.GetRoster().ListReachedPosts(status)) == 0 && !o.handheld.Log.replica.IsConfirmed(status.ID), err
+	})
 }
 
 func (o *Outbox) readMessageStatus(id string) (message.Status, error) {

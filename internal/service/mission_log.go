@@ -119,6 +119,11 @@ func (l *MissionLog) IdentifyAuthor(ctx context.Context, phone string) (event.Ev
 	return readOnLoop(ctx, l.handheld, func() (event.Event, error) { return l.replica.IdentifyAuthor(phone) })
 }
 
+// ListInheritedMaydayIDs is replica.Replica.ListInheritedMaydayIDs.
+func (l *MissionLog) ListInheritedMaydayIDs(ctx context.Context, phone string) ([]message.ID, error) {
+	return readOnLoop(ctx, l.handheld, func() ([]message.ID, error) { return l.replica.ListInheritedMaydayIDs(phone) })
+}
+
 // HasOtherHolder is replica.Replica.HasOtherHolder.
 func (l *MissionLog) HasOtherHolder(ctx context.Context, handheld mesh.NodeID, callsign string, personID uint64) (bool, error) {
 	return readOnLoop(ctx, l.handheld, func() (bool, error) { return l.replica.HasOtherHolder(handheld, callsign, personID) })

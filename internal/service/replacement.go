@@ -155,7 +155,8 @@ func (o *Outbox) CopyToLaterMembers(ctx context.Context, id message.ID) error {
 // NewCopyRequest returns a request without an idempotency key that gives original to further recipients.
 // One that replaces a recipient of original gets it for the same persons.
 func NewCopyRequest(r *roster.Roster, original message.Status, recipients []mesh.NodeID) message.Request {
-	request := message.Request{Content: original.Content, Recipients: recipients, Address: getFirstID(original).String()}
+	content := event.MarkAsCopy(original.Content, event.Original{ID: getFirstID(original), SentAt: original.SentAt})
+	request := message.Request{Content: content, Recipients: recipients, Address: getFirstID(original).String()}
 	request.Body = BuildCopyBody(original)
 	if original.ContentType == client.ContentTypeResponse && original.Event == nil { // only its body can name a response of an earlier release
 		request.Body = replica.SetField(request.Body, "action_id", getFirstID(original).String())

@@ -21,6 +21,10 @@ const (
 	ContentTypePosition = client.ContentTypeInternalPrefix + "position" // a Position
 	ContentTypeUpdate   = client.ContentTypeInternalPrefix + "update"   // a client.Response with no news for its assignee
 	ContentTypeTask     = client.ContentTypeInternalPrefix + "task"     // a fold.TaskChange
+	// ContentTypeCancellation ends a mayday of a handheld that the sender has replaced.
+	ContentTypeCancellation = client.ContentTypeInternalPrefix + "cancel"
+	// ContentTypeRestoredMarker is a client.Marker that a command post has taken from a task.
+	ContentTypeRestoredMarker = client.ContentTypeInternalPrefix + "marker"
 )
 
 // maxKeyRunes bounds Event.Key, and maxKeyBytes with it the keys in a store.
@@ -70,12 +74,14 @@ func Describe(content message.Content) (e Event, body []byte, isEvent bool) {
 		isEvent = decodeInto(body, e.describeMayday)
 	case mediaType == client.ContentTypeSurvivor:
 		isEvent = decodeInto(body, e.describeReport)
-	case mediaType == client.ContentTypeMarker:
+	case mediaType == client.ContentTypeMarker, mediaType == ContentTypeRestoredMarker:
 		isEvent = decodeInto(body, e.describeMarker)
 	case mediaType == client.ContentTypeResponse, mediaType == ContentTypeUpdate:
 		isEvent = decodeInto(body, e.describeResponse) && len(e.Names) > 0 && slices.Contains(Statuses, e.Status)
 	case mediaType == client.ContentTypeCoverage:
 		e.Kind, e.Traits, isEvent = KindGround, Bulk, true
+	case mediaType == ContentTypeCancellation:
+		e.Kind, e.Traits, isEvent = KindCancellation, Status, true
 	case mediaType == ContentTypeTask:
 		e.Kind, isEvent = KindTask, true
 	case mediaType == ContentTypePosition:

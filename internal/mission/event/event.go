@@ -77,6 +77,7 @@ type Event struct {
 	// Scopes lists who may read the body. Only an assignment adds to them.
 	Scopes []Scope
 	// Key is the job ID of a sighting or a withdrawal, the UID of a marker, or the Record.Origin of a mayday.
+	// That of a cancellation is empty, or the address of a mayday from a handheld that its author has replaced.
 	Key string
 	// Names lists the roots of a status event. A mayday or a cancellation names the latest earlier mayday of each of
 	// its author's runs, a position names the open roots that it follows, and a copy of a sighting names the original.
@@ -166,15 +167,23 @@ func (e *Event) MatchesBody(body []byte) bool { return bytes.Equal(e.BodyHash, H
 // GetMaydayTopic returns the topic of the maydays and cancellations of the person at address.
 func GetMaydayTopic(address string) string { return "mayday/" + address }
 
+// GetMaydayAddress returns the address whose maydays a mayday or a cancellation concerns.
+func (e *Event) GetMaydayAddress() string {
+	if e.Kind == KindCancellation && e.Key != "" {
+		return e.Key
+	}
+	return e.GetAddress()
+}
+
 // GetPositionTopic returns the topic of the positions of the person at address.
 func GetPositionTopic(address string) string { return "position/" + address }
 
 // GetTopic returns the name of the group of events that are folded together, or "". It derives from the
-// author where that matters, so nobody can cancel or withdraw what another handheld has sent.
+// author where that matters, so only a handheld withdraws what it has sent, and only it or its replacement cancels.
 func (e *Event) GetTopic() string {
 	switch e.Kind {
 	case KindMayday, KindCancellation:
-		return GetMaydayTopic(e.GetAddress())
+		return GetMaydayTopic(e.GetMaydayAddress())
 	case KindPosition:
 		return GetPositionTopic(e.GetAddress())
 	case KindSighting, KindWithdrawal:

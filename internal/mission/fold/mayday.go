@@ -99,7 +99,7 @@ func (f *folder) foldMaydays(topic []*event.Record) (incidents []*Incident) {
 	var groups ordered.Map[groupKey, []*event.Record]
 	var related ordered.Map[groupKey, []*event.Record] // regardless of cancellations
 	endedBy := map[message.ID]*event.Record{}
-	returningID := f.findReturningPersonID(topic[0].GetAddress())
+	returningID := f.findReturningPersonID(topic[0].GetMaydayAddress())
 	cancellations := slices.DeleteFunc(slices.Clone(topic), func(record *event.Record) bool { return record.Kind != event.KindCancellation })
 	for _, mayday := range topic {
 		if mayday.Kind == event.KindMayday {
@@ -140,7 +140,7 @@ func hasUnorderedCancellation(mayday *event.Record, cancellations, topic []*even
 		isEnded := func(other *event.Record) bool {
 			return other.Kind == event.KindMayday && candidate.Cancels(&other.Event)
 		}
-		return candidate.Clock > mayday.Clock && candidate.ID.Sender != mayday.ID.Sender && candidate.CoversPerson(mayday.PersonID) &&
+		return candidate.Key == "" && candidate.Clock > mayday.Clock && candidate.ID.Sender != mayday.ID.Sender && candidate.CoversPerson(mayday.PersonID) &&
 			!slices.Contains(candidate.Except, mayday.ID) && !slices.ContainsFunc(topic, isEnded)
 	})
 }

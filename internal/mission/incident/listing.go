@@ -341,7 +341,11 @@ func (l *Log) ListOwnMaydays(ctx context.Context) ([]*fold.Incident, error) {
 	if err := l.applyPending(ctx); err != nil {
 		return nil, fmt.Errorf("the incident log is not current: %w", err)
 	}
-	return l.readEntries(ctx, l.listOpenMaydays(l.handheld.GetContact().Address()))
+	inherited, err := l.listInheritedMaydays(ctx, "")
+	if err != nil {
+		return nil, err
+	}
+	return l.readEntries(ctx, append(inherited, l.listOpenMaydays(l.handheld.GetContact().Address())...))
 }
 
 func (l *Log) listOpenMaydays(address string) []*entry {

@@ -60,6 +60,7 @@ type Handheld interface {
 	ListAddressees(delivery message.Delivery) []string
 	GetRevokedPairingID(callsign string) string
 	IdentifyAuthor(ctx context.Context, phone string) (event.Event, error)
+	ListInheritedMaydayIDs(ctx context.Context, phone string) ([]message.ID, error)
 	HasOtherHolder(ctx context.Context, handheld mesh.NodeID, callsign string, personID uint64) (bool, error)
 	ListPositions(ctx context.Context) ([]service.PositionReport, error)
 	ListOwnPositions(ctx context.Context) ([]service.PositionReport, error)

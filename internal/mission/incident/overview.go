@@ -158,6 +158,14 @@ func (l *Log) GetAlerts(ctx context.Context, person roster.Contact, after uint64
 			records[index] = respellAssignees(restrictToReader(record, person.Phone), person, isOwnAddress)
 		}
 	}
+	if len(open) > 0 {
+		inherited, _ := l.listInheritedMaydays(ctx, person.Phone) // after a failed read they are still shown, as those of others
+		for _, record := range alerts.Maydays {
+			if slices.ContainsFunc(inherited, func(e *entry) bool { return e.id == record.ID }) {
+				record.Address = address // the page offers to cancel it
+			}
+		}
+	}
 	return alerts, errors.Join(maydayErr, answerErr)
 }
 

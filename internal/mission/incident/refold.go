@@ -156,7 +156,7 @@ func (r *refold) readEvents() error {
 				ids = append(ids, open.id)
 			}
 		case record.Kind == event.KindCancellation: // its topic leads to no mayday whose record is damaged
-			for _, open := range r.listOpenMaydays(record.GetAddress()) {
+			for _, open := range r.listOpenMaydays(record.GetMaydayAddress()) {
 				ids = append(ids, open.id)
 			}
 		case record.Kind == event.KindAction && !record.Has(event.Batch):

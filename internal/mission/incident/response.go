@@ -330,7 +330,8 @@ func (l *Log) CancelPhoneMayday(ctx context.Context, callsign string) error {
 	if err == nil {
 		records, _, err = l.selectPersonsIncidents(ctx, callsign, records)
 	}
-	if err == nil && len(records) == 0 { // after a read error, the cancellation still ends what the replica can name
+	inherited, inheritedErr := l.listInheritedMaydays(ctx, callsign)
+	if err == nil && inheritedErr == nil && len(records)+len(inherited) == 0 { // after a read error, the cancellation still ends what the replica can name
 		return fmt.Errorf("open mayday of phone %q %w", callsign, service.ErrNotFound)
 	}
 	_, err = l.handheld.SendEvent(ctx, message.Request{IncludesSender: true, Content: message.Content{

@@ -88,6 +88,7 @@ func (l *Log) listMarkerTasks() (tasks []*fold.Task) {
 	defer l.mutex.RUnlock()
 	for _, steps := range l.tasks.steps {
 		if task := fold.FoldMarkerTask(steps); task != nil {
+			task.AssigneeAddress = l.handheld.GetRoster().ResolveAddress(task.AssigneeAddress)
 			tasks = append(tasks, task)
 		}
 	}
@@ -123,7 +124,9 @@ func (l *Log) listTasks(ctx context.Context, isSelected func(string) bool, reade
 	tasks := append([]*fold.Task{}, slices.DeleteFunc(l.listMarkerTasks(), func(task *fold.Task) bool { return !isSelected(task.AssigneeAddress) })...)
 	for _, record := range records {
 		if record.Assignee != "" && record.Actions != nil {
-			tasks = append(tasks, fold.FoldIncidentTask(restrictToReader(record, reader), l.ListTaskSteps))
+			task := fold.FoldIncidentTask(restrictToReader(record, reader), l.ListTaskSteps)
+			task.AssigneeAddress = l.handheld.GetRoster().ResolveAddress(task.AssigneeAddress)
+			tasks = append(tasks, task)
 		}
 	}
 	slices.SortFunc(tasks, func(a, b *fold.Task) int {
@@ -277,7 +280,8 @@ func isLaterEdit(marker *client.Marker, copied client.Marker) bool {
 // followTasks sends the assignees of a marker its later versions. Every command post does, so none has to outlast a task.
 func (l *Log) followTasks(ctx context.Context) (err error) {
 	self := l.handheld.GetContact()
-	isPostponed := false
+	var isPostponed bool
+	var restoredIDs []string
 	if l.tasks.isFollowUpDue && self.IsCommandPost && !self.IsRevoked {
 		for _, task := range slices.DeleteFunc(l.listMarkerTasks(), func(task *fold.Task) bool { return task.IsReleased }) {
 			if !l.status.CatchUp.MayActOn(event.ParseIDs(task.ID)[0]) {
@@ -288,7 +292,10 @@ func (l *Log) followTasks(ctx context.Context) (err error) {
 			if taskErr == nil && isLaterEdit(copyMarker(record), *task.Marker) {
 				_, taskErr = l.sendTaskChange(ctx, "", task.AssigneeAddress, fold.TaskChange{TaskID: task.ID, State: fold.TaskUpdated, Marker: copyMarker(record)})
 			}
-			if !errors.Is(taskErr, service.ErrNotFound) { // this post may get the marker later
+			if errors.Is(taskErr, service.ErrNotFound) && !slices.Contains(restoredIDs, task.IncidentID) {
+				taskErr, restoredIDs = l.restoreLostMarker(ctx, task), append(restoredIDs, task.IncidentID)
+			}
+			if !errors.Is(taskErr, service.ErrNotFound) {
 				err = cmp.Or(err, taskErr)
 			}
 		}

@@ -35,6 +35,11 @@ type Options struct {
 	PairedID *uint64
 	// MinClock puts a position after the messages that it locates, and an update after the actions that its author knows.
 	MinClock uint64
+	// Clock, unless it is zero, is the event's whatever the handheld knows.
+	Clock uint64
+	// Inherited is the mayday that an event.ContentTypeCancellation ends, and Except lists those that it leaves open.
+	Inherited *event.Event
+	Except    []message.ID
 	// The remaining fields belong to a response. Its message carries the events of AttachedIDs and their ends, as far as they fit.
 	PositionID   message.ID
 	NoticeDigest string
@@ -83,14 +88,16 @@ func (r *Replica) Prepare(request message.Request, options Options) (message.Req
 	if !e.IsDecision() {
 		e.Clock = r.getNextClock(t, &e)
 	}
-	e.Clock = max(e.Clock, options.MinClock)
-	switch e.Kind {
-	case event.KindMayday, event.KindCancellation:
+	e.Clock = cmp.Or(options.Clock, max(e.Clock, options.MinClock))
+	switch {
+	case options.Inherited != nil:
+		prepareInheritedCancellation(t, &e, options)
+	case e.Kind == event.KindMayday || e.Kind == event.KindCancellation:
 		r.prepareMayday(t, &e, &request, options)
 		if e.Kind == event.KindMayday {
 			e.Key = options.Origin
 		}
-	case event.KindMarker:
+	case e.Kind == event.KindMarker:
 		addField(&request, "version", e.Clock)
 	}
 	if options.Names != nil {
@@ -140,7 +147,11 @@ func (r *Replica) getNextClock(t *transaction, e *event.Event) uint64 {
 
 // listOwnMaydayEvents returns the events of the maydays of phone, including the pending ones.
 func (r *Replica) listOwnMaydayEvents(t *transaction, phone string) []*event.Record {
-	topic := event.GetMaydayTopic(roster.Contact{ID: r.self, Phone: phone}.Address())
+	return r.listMaydayEvents(t, roster.Contact{ID: r.self, Phone: phone})
+}
+
+func (r *Replica) listMaydayEvents(t *transaction, person roster.Contact) []*event.Record {
+	topic := event.GetMaydayTopic(person.Address())
 	ids := t.listLinkedIDs(topic)
 	records := t.listRelated(ids)
 	for id, pending := range r.author.pending.All() {
@@ -194,6 +205,9 @@ func (r *Replica) prepareMayday(t *transaction, e *event.Event, request *message
 		if e.Kind == event.KindMayday && latest >= 0 && records[latest].Status != client.ResponseClosed {
 			e.Except = append(e.Except, id)
 		}
+	}
+	if e.Kind == event.KindCancellation {
+		records = append(records, r.listInheritedMaydays(t, e)...)
 	}
 	if e.Kind == event.KindCancellation && options.KnownMaydayIDs != nil {
 		cancelledIDs := fold.AddUnlistedMaydays(r.GetViewpoint(), records, event.ParseIDs(options.KnownMaydayIDs...))

@@ -13,7 +13,7 @@ import (
 )
 
 // A handheld whose disk may lack its own later events sends no automatic message on account of an earlier one.
-// This state, the catch-up, begins with a start on a restored disk, or when a peer returns an own event that the disk lacks.
+// This state, the catch-up, begins with a start on a restored disk, or when a peer returns an event of this handheld or of one that it has replaced.
 // It ends with a complete comparison with another command post, or with every other handheld. Without those, it ends after
 // catchUpTimeout in contact, once each post has been asked, and by a post each handheld. See docs/incidents.md.
 const (
@@ -74,7 +74,7 @@ func (r *Replica) beginCatchUp() {
 
 // detectLostEvent takes each new event. An attested event may be one that an earlier release did not store.
 func (r *Replica) detectLostEvent(step *input) {
-	if added := step.record; step.peer != 0 && added.GetAuthor() == r.self && added.Witness == 0 && !r.catchUp.IsNew(added.ID) && !r.catchUp.hasBegun {
+	if added := step.record; step.peer != 0 && !r.catchUp.hasBegun && added.Witness == 0 && !r.catchUp.IsNew(added.ID) && r.GetViewpoint().IsOwn(added.GetAuthor()) {
 		r.beginCatchUp()
 	}
 }

@@ -35,6 +35,9 @@ type intent struct {
 	SentAt    time.Time
 	RestoreID []byte           // of the store that it was written to
 	Position  *client.Position // of a mayday
+	// Phone and Except are those of a cancellation; see inheritedIntentPrefix.
+	Phone  string       `json:",omitempty"`
+	Except []message.ID `json:",omitempty"`
 	// The remaining fields are the request of a cancellation.
 	Content        message.Content
 	Recipients     []mesh.NodeID
@@ -82,7 +85,8 @@ func (r *Replica) recordIntent(record *event.Record, request message.Request, op
 		var mayday client.Mayday
 		_ = json.Unmarshal(record.Body, &mayday) // event.Describe has decoded it
 		added.Position, r.intents.maydayIDs[record.ID] = mayday.Position, true
-	case record.Kind == event.KindCancellation && options.KnownMaydayIDs == nil:
+	case record.Kind == event.KindCancellation && options.KnownMaydayIDs == nil && options.Inherited == nil:
+		operations = r.recordInheritedIntent(*added, record)
 		added.Content, added.Recipients, added.Groups = request.Content, request.Recipients, request.Groups
 		added.Address, added.IncludesSender = request.Address, request.IncludesSender
 		delete(r.intents.byKey, maydayKey)

@@ -347,6 +347,7 @@ func (r *Replica) commit(t *transaction) {
 		r.scheduleFollowUp(step, t)
 		r.handlePairing(step)
 		r.completeCancellation(step, t)
+		r.cancelInheritedMaydays(step, t)
 		r.repeatMaydayPosition(step, t)
 	}
 	for _, id := range t.ownIDs {

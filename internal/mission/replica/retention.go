@@ -223,6 +223,12 @@ func (r *Replica) recordWrite(lastCursor uint64, sizeBytes int64) {
 	}
 }
 
+// IsConfirmed reports whether a comparison of this run has found the own event id on a command post's disk. It reads the store.
+func (r *Replica) IsConfirmed(id message.ID) bool {
+	stored := r.beginTransaction().getEvent(id)
+	return stored != nil && event.IncludesPosts(stored.Scopes) && stored.Cursor <= r.retention.confirmedCursor
+}
+
 // confirmEvents takes each session that has ended. One that has found nothing to send shows that the peer has stored every event that it may have.
 func (r *Replica) confirmEvents(ended *session) {
 	if !ended.hasFailed && !ended.mayHaveSurplus && r.isPost(ended.peer) {

@@ -242,7 +242,8 @@ func (t *transaction) addEvent(step *input) {
 		t.writes.Set(getOwnKey(added.ID), store.Operation{Key: getOwnKey(added.ID), Delete: true})
 	}
 	isByPost := r.config.GetRoster().GetContact(added.GetAuthor()).IsCommandPost && added.Phone == ""
-	if added.IsDecision() && !isByPost || added.Body == nil && !added.Has(event.Status) {
+	isForeign := added.Kind == event.KindCancellation && added.Key != "" && !r.config.GetRoster().IsPredecessor(event.ParseScope(added.Key).Handheld, added.GetAuthor())
+	if added.IsDecision() && !isByPost || isForeign || added.Body == nil && !added.Has(event.Status) {
 		return
 	}
 	stored, isNew := t.getEventOrTombstone(added.ID), true

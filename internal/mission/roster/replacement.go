@@ -2,7 +2,9 @@ package roster
 
 import (
 	"slices"
+	"strings"
 
+	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/identity"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
@@ -48,4 +50,21 @@ func (r *Roster) ListSuccessors() (ids []mesh.NodeID) {
 		}
 	}
 	return ids
+}
+
+// IsPredecessor reports whether earlier is revoked, and later was enrolled after it under its callsign.
+func (r *Roster) IsPredecessor(earlier, later mesh.NodeID) bool {
+	first, second := r.byID[earlier], r.byID[later]
+	return first.IsRevoked && second.ID > first.ID && identity.FoldDeviceName(first.Callsign) == identity.FoldDeviceName(second.Callsign)
+}
+
+// ResolveAddress returns the address that a person has on the replacement of a revoked handheld. Any other address stays as it is.
+func (r *Roster) ResolveAddress(address string) string {
+	start := strings.LastIndex(address, PhoneSeparator) + 1
+	if id, err := mesh.ParseNodeID(address[start:]); err == nil && r.byID[id].IsRevoked && !strings.HasPrefix(address, client.AddressTeamPrefix) {
+		if replacement, isFound := r.FindReplacement(id); isFound {
+			return address[:start] + replacement.String()
+		}
+	}
+	return address
 }

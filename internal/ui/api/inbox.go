@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/mission/event"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/ui/httpserver"
@@ -203,12 +204,16 @@ func (e *exchange) convertDeliveries(deliveries []message.Delivery, isInlined bo
 				addressees = append(addressees, convertContact(roster.GetPhone(self, phone.Callsign)))
 			}
 		}
-		return client.Delivery{
+		converted := client.Delivery{
 			Cursor: delivery.Cursor, ID: delivery.ID.String(), From: convertContact(roster.GetSender(delivery)),
 			To: addressees, Channel: delivery.Channel, Content: convertContent(delivery.Content),
 			SentAt: delivery.SentAt.UTC(), ReceivedAt: delivery.ReceivedAt.UTC(), IsRepeat: delivery.IsRepeat,
 			Flag: client.DeliveryFlag(delivery.Flag), WasEarly: delivery.WasEarly, MayBeRepeat: delivery.MayBeRepeat,
 		}
+		if original, isCopy := event.FindOriginal(delivery.Content); isCopy {
+			converted.SentAt, converted.ResendOf = original.SentAt, original.ID.String()
+		}
+		return converted
 	})
 	if isInlined {
 		e.inlineAttachments(converted)

@@ -181,6 +181,9 @@ func formatDelivery(delivery client.Delivery) string {
 	if delivery.MayBeRepeat {
 		heading += " [" + client.FlagMaybeRepeat.GetLabel() + "]"
 	}
+	if delivery.ResendOf != "" {
+		heading += " [" + client.ResendLabel + "]"
+	}
 	if delivery.WasEarly {
 		heading += " [shown before, now in order]"
 	}

@@ -46,7 +46,8 @@ var (
 type root struct {
 	id        message.ID
 	phone     string
-	holder    int      // of phone: the number of earlier persons with that callsign on its handheld
+	callsign  string   // of its handheld, which a replacement shares
+	holder    int      // of phone: the number of earlier persons with that callsign on its handheld and those that it has replaced
 	addresses []string // "all", "command-post", "team:" and a name, or a person's address
 	secret    string   // occurs in its body, and in no other event
 	isCancel  bool
@@ -57,6 +58,11 @@ type root struct {
 
 func (r *root) hasSamePerson(other *root) bool {
 	return r.id.Sender.ID == other.id.Sender.ID && r.phone == other.phone && r.holder == other.holder
+}
+
+// mayCancel reports whether r is a cancellation by the person of mayday, on its handheld or on a replacement.
+func (r *root) mayCancel(mayday *root) bool {
+	return r.isCancel && r.callsign == mayday.callsign && r.id.Sender.ID >= mayday.id.Sender.ID && r.phone == mayday.phone && r.holder == mayday.holder
 }
 
 // history is a random sequence of operations on a mission, each taken from its author's view at the time.
@@ -184,7 +190,7 @@ func (h *history) sendRoot(sender *commandPost, phone string, payload any, secre
 	if _, err := contacts.AddressMessage(contacts.GetPhone(sender.self, phone), addresses); addresses != nil && err != nil {
 		return
 	}
-	sent := &root{phone: phone, addresses: addresses, secret: secret}
+	sent := &root{callsign: sender.GetContact().Callsign, phone: phone, addresses: addresses, secret: secret}
 	if phone != "" {
 		sent.holder = h.holders[sender.self]
 	}
@@ -366,6 +372,10 @@ func (h *history) replaceNode(lost *commandPost) {
 	h.changeRoster(func() {
 		p := h.enroll(contact)
 		p.applyChange(func() { p.hasStreams = true })
+		if h.holders[lost.self] > 0 { // as in pairAfterLostDisk, only a callsign's first holder is paired again
+			h.holders[p.self] = h.holders[lost.self] + 1
+			p.applyChange(func() { p.phonePersonID = uint64(p.self)<<1 | 1 })
+		}
 	})
 	h.connect(h.listNodes())
 }
@@ -461,7 +471,7 @@ func (h *history) checkOpenMaydays(p *commandPost) {
 		default:
 			isRepeated := slices.ContainsFunc(maydays[index:], func(later *root) bool { return later.hasSamePerson(mayday) && isNamed[later.id] })
 			require.True(h.t, slices.ContainsFunc(maydays[index:], func(later *root) bool {
-				return later.hasSamePerson(mayday) && (later.isCancel && (isHeld[later.id] || isRepeated) || later.isMayday && isClosed[later.id])
+				return later.mayCancel(mayday) && (isHeld[later.id] || isRepeated) || later.hasSamePerson(mayday) && later.isMayday && isClosed[later.id]
 			}), "%s has ended the mayday %s", p.self, mayday.id)
 		}
 	}
@@ -839,7 +849,7 @@ func (o *oracle) checkMaydays() {
 				isClosed := slices.ContainsFunc(slices.Collect(maps.Values(o.sent)), func(action *event.Record) bool {
 					return action.Status == client.ResponseClosed && slices.Contains(action.Names, later.id)
 				})
-				return later.hasSamePerson(mayday) && (later.isCancel || later.isMayday && isClosed)
+				return later.mayCancel(mayday) || later.hasSamePerson(mayday) && later.isMayday && isClosed
 			}), "%s has ended the mayday %s", p.self, mayday.id)
 		}
 	}

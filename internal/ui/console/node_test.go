@@ -310,6 +310,11 @@ func (p *commandPost) IdentifyAuthor(_ context.Context, phone string) (event.Eve
 	return p.process.replica.IdentifyAuthor(phone)
 }
 
+func (p *commandPost) ListInheritedMaydayIDs(_ context.Context, phone string) ([]message.ID, error) {
+	defer p.lockState()()
+	return p.process.replica.ListInheritedMaydayIDs(phone)
+}
+
 func (p *commandPost) HasOtherHolder(_ context.Context, handheld mesh.NodeID, callsign string, personID uint64) (bool, error) {
 	defer p.lockState()()
 	return p.process.replica.HasOtherHolder(handheld, callsign, personID)

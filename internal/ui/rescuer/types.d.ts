@@ -42,6 +42,7 @@ interface Delivery<Data = any> extends Content<Data> {
   flag?: "late" | "early" | "maybe_repeat";
   was_early?: boolean;
   maybe_repeat?: boolean;
+  resend_of?: string;
   channel?: string;
   sent_at: string;
   received_at: string;

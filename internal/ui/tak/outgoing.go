@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/client"
+	missionevent "github.com/vuhara/swarmnet/internal/mission/event"
 	"github.com/vuhara/swarmnet/internal/mission/roster"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 )
@@ -98,8 +99,11 @@ func (s *session) writeChat(delivery message.Delivery) error {
 		return nil
 	}
 	times := client.Delivery{SentAt: delivery.SentAt, ReceivedAt: delivery.ReceivedAt}
+	if original, isCopy := missionevent.FindOriginal(delivery.Content); isCopy {
+		times.SentAt, text = original.SentAt, "["+client.ResendLabel+"] "+text
+	}
 	if times.IsDelayed() {
-		text = fmt.Sprintf("[sent %.0f min before it arrived] %s", delivery.ReceivedAt.Sub(delivery.SentAt).Minutes(), text)
+		text = fmt.Sprintf("[sent %.0f min before it arrived] %s", delivery.ReceivedAt.Sub(times.SentAt).Minutes(), text)
 	}
 	if delivery.MayBeRepeat {
 		text = "[" + client.FlagMaybeRepeat.GetLabel() + "] " + text

@@ -6,7 +6,7 @@ import { TEAM_PREFIX, getTitle, listContacts, searchAddresses } from "./contacts
 import { EXCERPT_LENGTH, formatContent, getDeliveryAddress, groupMessages, isPhoto, listUnloaded, listUnread, markRead, markUrgentRead } from "./conversations.js";
 import { createNode, getElement, render } from "./dom.js";
 import { createFile } from "./file-card.js";
-import { describePhones, describeProgress, formatCaution, formatMissing, formatName, formatTime } from "./format.js";
+import { MAYDAY, describePhones, describeProgress, formatCaution, formatMissing, formatName, formatTime } from "./format.js";
 import { addToOutbox, hasEarlierOutbox, loadEarlierOutbox, rosterPoller } from "./handheld.js";
 import { findList, inbox, inboxLists } from "./inbox.js";
 import { findIncident } from "./incidents.js";
@@ -92,7 +92,7 @@ function createProgress(sent) {
   return [
     [describeProgress(sent), ...describePhones(sent)].map((label) => createLabel(label)),
     (sent.urgent || (sent.recipient_count ?? 0) > 1 && sent.channel !== "all") && formatMissing(sent) && createNode("p.muted", {}, formatMissing(sent)),
-    sent.revoked && sent.channel !== "all" && [
+    sent.revoked && (sent.channel !== "all" || sent.content_type !== MAYDAY) && [
       createLabel({ style: "problem", text: `Revoked before receiving it: ${sent.revoked.map(formatName).join(", ")}` }),
       createActionButton("Send to the replacement", () => requestJSON(`${state.basePath}/messages/${sent.id}/resend`, { method: "POST" }).then(addToOutbox), { key: `resend ${sent.id}` }),
     ],

@@ -88,10 +88,10 @@ export function formatDirection(origin, target) {
 }
 
 /** Says what is unusual about the order or the age of a received message, or returns "". @param {Delivery} delivery */
-export function formatCaution({ flag, maybe_repeat: mayBeRepeat, sent_at: sentAt, received_at: receivedAt }) {
+export function formatCaution({ flag, maybe_repeat: mayBeRepeat, resend_of: resendOf, sent_at: sentAt, received_at: receivedAt }) {
   const labels = { late: "Arrived after later messages", early: "Earlier messages are missing", maybe_repeat: "May have been shown before" };
-  return joinParts(flag && labels[flag], mayBeRepeat && labels.maybe_repeat,
-    Date.parse(receivedAt) - Date.parse(sentAt) > DELAY_THRESHOLD_MS && `Sent at ${formatTime(sentAt)}, arrived at ${formatTime(receivedAt)}`);
+  return joinParts(flag && labels[flag], mayBeRepeat && labels.maybe_repeat, resendOf && "Sent again, may be older than the messages above",
+    (resendOf || Date.parse(receivedAt) - Date.parse(sentAt) > DELAY_THRESHOLD_MS) && `Sent at ${formatTime(sentAt)}, arrived at ${formatTime(receivedAt)}`);
 }
 
 /** @param {Content} content */

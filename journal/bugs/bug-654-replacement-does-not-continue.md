@@ -1,0 +1,36 @@
+# 654: A replacement does not continue its predecessor
+
+A tester who ran a two-day operation by the documents found these after `swarmnet replace`.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| **I am safe** was confirmed, and the mayday stayed open | A cancellation covered only its own handheld's topic | Each cancellation is followed by one for each inherited mayday, with that mayday's address in `Key`. A replica accepts it only from a successor. The page, TAK and the owner's `DELETE` count those maydays as the person's own |
+| `resend` listed "Enter the school" after "Stay out", with a new time | A copy was a new message | A copy carries the first ID and time after its events, where earlier releases ignore them. The API has `resend_of`, and the CLI, the page and TAK show a label |
+| `resend` skipped texts to all hands, and said that nothing was missed | A filter | It sends them, and names what it leaves out |
+| A new post could not open or release the task of a sector | Only the lost post had the sector | The post restores it from the task's copy, one version lower, so that the original wins if it returns |
+| A confirmed answer became unconfirmed for good | Only an enrolled post's receipt counted | Any post's receipt counts, and so does a comparison that found the event on a post |
+| "No known handheld" for an assignee whose replacement was in contact | Tasks showed the old address | Tasks resolve it through the roster |
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Let the fold end every mayday of a predecessor at any cancellation of its successor | Rejected on paper. It would end a mayday that the page had not shown, against `known_mayday_ids` |
+| One cancellation in several topics | Rejected on paper. A phone has another person ID on each handheld |
+| Give a copy's envelope the first time | Rejected on paper. A recipient compares that time with the age of its disk |
+
+A cancellation that precedes the replacement's first comparison is stored, and ends the inherited maydays when they arrive, also after a restart. That is safe here, because no image of the new disk is older than they are.
+
+## Cost
+
+One internal message for each inherited mayday, and about 25 bytes in each copy. The sixth release stores the new cancellation, but shows that mayday as open.
+
+## Tests
+
+`console/predecessor_test.go`, `TestResendLabelsEachCopyAndNamesWhatItLeavesOut` and `TestAnswerStaysConfirmedAndIsConfirmedByAComparison`.
+
+## Open
+
+- A cancellation from a blank disk under the *same* ID is lost if the handheld restarts before the repair. [No rule is right in every history](../intents-after-a-lost-disk.md), and the open mayday is the safe side.
+- A rescuer with a blank disk does not get its team's markers and private texts from formats 1 to 4. Those stores do not say which team an event went to, and a guess could disclose a private text.
+- A replacement sends no positions for an inherited mayday. A new mayday from it is an incident of its own.
