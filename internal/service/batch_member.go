@@ -18,11 +18,25 @@ func getMemberPrefix(batch string) string {
 	return fmt.Sprintf("%s%.16x/", memberPrefix, sha256.Sum256([]byte(batch)))
 }
 
-// addToBatch must be called on the loop. A lost record leaves a report open, which is the safe error.
-func (t *JobTable) addToBatch(repeated Job, batch string) {
-	if batch != "" && batch != repeated.Batch {
-		t.member.Store.Write(nil, store.Operation{Key: getMemberPrefix(batch) + repeated.ID.String(), Value: []byte{}, Archive: true, UseReserve: true})
+// isInBatch reports whether the disk has synced that current is in batch, or batch is empty. It reads the store.
+func (t *JobTable) isInBatch(current Job, batch string) bool {
+	if batch == "" || batch == current.Batch {
+		return true
 	}
+	_, err := t.member.Store.GetSynced(getMemberPrefix(batch) + current.ID.String())
+	return err == nil
+}
+
+// addToBatch calls done once isInBatch holds, or with the error of a refused write. It must be called on the loop.
+func (t *JobTable) addToBatch(repeated Job, batch string, done func(error)) {
+	var isMember bool
+	t.member.Store.Prefetch(func() { isMember = t.isInBatch(repeated, batch) }, func() {
+		if isMember {
+			done(nil)
+			return
+		}
+		t.member.Store.Write(done, store.Operation{Key: getMemberPrefix(batch) + repeated.ID.String(), Value: []byte{}, Archive: true, UseReserve: true})
+	})
 }
 
 // listAddedJobs returns the set of the IDs that addToBatch has added to batch.
@@ -31,7 +45,7 @@ func (t *JobTable) listAddedJobs(ctx context.Context, batch string) (map[string]
 		return nil, nil
 	}
 	isAdded, prefix := map[string]bool{}, getMemberPrefix(batch)
-	return isAdded, t.handheld.Records.VisitRecords(ctx, prefix, func(record Record) error {
+	return isAdded, t.handheld.Records.visitRange(ctx, store.KeyRange{Prefix: prefix, IsSyncedOnly: true}, func(record Record) error {
 		if errors.Is(record.Err, store.ErrUnreadable) {
 			return record.Err
 		}

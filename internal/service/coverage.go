@@ -2,14 +2,18 @@ package service
 
 import (
 	"bytes"
+	"errors"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/base/ordered"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/store"
 )
 
 const (
@@ -19,35 +23,78 @@ const (
 	maxCoverageBytes                       = message.MaxBodyBytes / 2
 	// groundWithdrawalKeyPrefix and a job's ID form the idempotency key of the withdrawal of its footprints.
 	groundWithdrawalKeyPrefix = "ground-withdrawal/"
+	// groundFlagPrefix is followed by the ID of a job with footprints that the outbox lacks. The value is empty.
+	groundFlagPrefix = "service/ground/"
 )
 
-// coverageSender tells the command posts which ground the handheld's scans have searched. It keeps nothing on
-// disk: a footprint that a crash or a full outbox loses shows as unsearched ground, which is the safe error.
+// coverageSender tells the command posts which ground the handheld's scans have searched.
+//
+// Invariant: from a job's outcome until the outbox has its footprints, the disk has its due flag or its flag of groundFlagPrefix.
 type coverageSender struct {
-	handheld  *Handheld
-	scans     []client.CoveredScan
-	sizeBytes int
+	handheld *Handheld
+	// pending holds, for each job with the flag, the footprints that the outbox lacks.
+	pending               ordered.Map[job.ID, []client.CoveredScan]
+	sizeBytes             int // of pending
+	isTimerSet, isSending bool
 }
 
-// observeCoverage must precede the observer that clears a job's flag in dueKeys.
-func (h *Handheld) observeCoverage() { h.member.Jobs.Observe((&coverageSender{handheld: h}).addJob) }
-
-// addJob takes only a scan whose findings are reported.
-func (s *coverageSender) addJob(status job.Status) {
-	h := s.handheld
-	if status.State != job.Succeeded || !h.Jobs.dueKeys[status.IdempotencyKey] || !bytes.Contains(status.Output, []byte(`"footprints"`)) {
-		return
-	}
-	result, err := h.service.config.Imaging.ParseResult(status.Kind, status.Output)
-	if err != nil {
-		return
-	}
-	var final Job
-	h.member.Store.Prefetch(func() { final, _ = h.Jobs.describeJob(status) }, func() { // a failed read costs only the image's name
-		for _, footprint := range result.Footprints {
-			s.addScan(convertFootprint(client.CoveredScan{JobID: status.ID.String(), ImageName: final.Name, CapturedAt: result.CapturedAt}, result, footprint))
+// observeCoverage must precede the observer that clears a job's flag in dueKeys, and recoverJobs.
+func (h *Handheld) observeCoverage() {
+	h.coverage = &coverageSender{handheld: h}
+	h.member.Jobs.Observe(func(status job.Status) {
+		if status.State == job.Succeeded && h.Jobs.dueKeys[status.IdempotencyKey] { // only a scan whose findings are reported
+			h.coverage.addJob(status)
 		}
 	})
+	for record := range h.member.Store.Read(store.KeyRange{Prefix: groundFlagPrefix, IsResidentOnly: true}) { // the key of a damaged flag suffices
+		h.coverage.recoverFlag(strings.TrimPrefix(record.Key, groundFlagPrefix))
+	}
+}
+
+func (s *coverageSender) recoverFlag(jobID string) {
+	var status job.Status
+	var err error
+	s.handheld.member.Store.Prefetch(func() { status, err = s.handheld.member.Jobs.Find(jobID) }, func() {
+		if errors.Is(err, store.ErrUnreadable) {
+			s.handheld.service.config.Loop.After(rewriteInterval, func() { s.recoverFlag(jobID) })
+		} else if s.addJob(status); !s.pending.Has(status.ID) {
+			s.writeFlag(jobID, false)
+		}
+	})
+}
+
+// recoverDueJob takes a final job whose due flag a start has found, and then calls then. A job with a note got its flag before that.
+func (s *coverageSender) recoverDueJob(status job.Status, then func()) {
+	var note []byte
+	disk := s.handheld.member.Store
+	disk.Prefetch(func() { note, _ = readNote(status.ID, disk.Get) }, func() { // a footprint that is sent twice adds no ground
+		if note == nil {
+			s.addJob(status)
+		}
+		then()
+	})
+}
+
+func (s *coverageSender) writeFlag(jobID string, isPending bool) {
+	s.handheld.member.Store.Write(nil, store.Operation{Key: groundFlagPrefix + jobID, Delete: !isPending, UseReserve: true})
+}
+
+func (s *coverageSender) addJob(status job.Status) {
+	if status.State != job.Succeeded || s.pending.Has(status.ID) || !bytes.Contains(status.Output, []byte(`"footprints"`)) {
+		return
+	}
+	result, err := s.handheld.service.config.Imaging.ParseResult(status.Kind, status.Output)
+	if err != nil || len(result.Footprints) == 0 {
+		return
+	}
+	scans, name := make([]client.CoveredScan, len(result.Footprints)), newJob(status, nil).Name
+	for index, footprint := range result.Footprints {
+		scans[index] = convertFootprint(client.CoveredScan{JobID: status.ID.String(), ImageName: name, CapturedAt: result.CapturedAt}, result, footprint)
+		s.sizeBytes += len(encodeRecord(scans[index]))
+	}
+	s.pending.Set(status.ID, scans)
+	s.writeFlag(status.ID.String(), true)
+	s.scheduleSend()
 }
 
 // convertFootprint completes scan, with corners that are rounded to 0.1 m.
@@ -64,28 +111,64 @@ func convertFootprint(scan client.CoveredScan, result executor.Result, footprint
 	return scan
 }
 
-func (s *coverageSender) addScan(scan client.CoveredScan) {
+// scheduleSend sends a full message at once, and any other after a delay.
+func (s *coverageSender) scheduleSend() {
 	h := s.handheld
-	if len(s.scans) == 0 {
-		h.service.config.Loop.After(coverageDelay+time.Duration(h.member.Messages.GetOpenCount())*coverageDelayPerMessage, s.sendScans)
-	}
-	s.scans, s.sizeBytes = append(s.scans, scan), s.sizeBytes+len(encodeRecord(scan))
 	if s.sizeBytes >= maxCoverageBytes {
 		s.sendScans()
+	} else if s.pending.Len() > 0 && !s.isTimerSet {
+		s.isTimerSet = true
+		h.service.config.Loop.After(coverageDelay+time.Duration(h.member.Messages.GetOpenCount())*coverageDelayPerMessage, func() {
+			s.isTimerSet = false
+			s.sendScans()
+		})
 	}
 }
 
+// sendScans sends the oldest pending footprints in one message, and repeats that while the outbox refuses it.
 func (s *coverageSender) sendScans() {
-	h, scans := s.handheld, s.scans
-	s.scans, s.sizeBytes = nil, 0
-	if len(scans) == 0 {
+	if s.isSending || s.pending.Len() == 0 {
 		return
 	}
+	h, sizeBytes := s.handheld, 0
+	var scans []client.CoveredScan
+	for _, ofJob := range s.pending.All() {
+		for ; len(ofJob) > 0 && sizeBytes < maxCoverageBytes; ofJob = ofJob[1:] {
+			scans, sizeBytes = append(scans, ofJob[0]), sizeBytes+len(encodeRecord(ofJob[0]))
+		}
+		if sizeBytes >= maxCoverageBytes {
+			break
+		}
+	}
+	s.isSending = true
 	h.sendCoverage(client.Coverage{Scans: scans}, "", func(result SendResult) {
+		if isTransientRefusal(result.Err) {
+			h.service.config.Loop.After(coverageDelay, func() {
+				s.isSending = false
+				s.sendScans()
+			})
+			return
+		}
 		if result.Err != nil {
 			h.service.config.Logger.Warn("footprints were not sent", "footprint_count", len(scans), "error", result.Err)
 		}
+		s.isSending, s.sizeBytes = false, s.sizeBytes-sizeBytes
+		s.removeScans(len(scans))
+		s.scheduleSend()
 	})
+}
+
+// removeScans removes the oldest count pending footprints, and the flag of each job that has none left.
+func (s *coverageSender) removeScans(count int) {
+	for id, scans := range s.pending.All() {
+		if count < len(scans) {
+			s.pending.Set(id, scans[count:])
+			return
+		}
+		count -= len(scans)
+		s.pending.Delete(id)
+		s.writeFlag(id.String(), false)
+	}
 }
 
 func (h *Handheld) sendCoverage(coverage client.Coverage, idempotencyKey string, done func(SendResult)) {

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"iter"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -52,19 +53,18 @@ func (t *GuestTable) recordDelivery(delivery message.Delivery) {
 		return
 	}
 	team, added := identity.FoldCallsign(delivery.Channel), guest{getAuthor(delivery), delivery.ReceivedAt}
-	others := slices.DeleteFunc(t.byTeam[team], func(known guest) bool { return known.Phone == added.Phone })
-	t.storeGuests(team, append([]guest{added}, others...))
+	t.byTeam[team] = appendGuests([]guest{added}, t.byTeam[team]...)
+	t.handheld.derived.writeRecord(delivery.Cursor, func() ([]store.Operation, error) { return []store.Operation{t.encodeGuests(team)}, nil })
 }
 
-func (t *GuestTable) storeGuests(team string, guests []guest) {
-	t.byTeam[team] = guests[:min(len(guests), maxGuestCount)]
-	t.member.Store.Write(nil, store.Operation{Key: guestPrefix + team, Value: encodeRecord(t.byTeam[team]), UseReserve: true})
+func (t *GuestTable) encodeGuests(team string) store.Operation {
+	return store.Operation{Key: guestPrefix + team, Value: encodeRecord(t.byTeam[team]), UseReserve: true, IsLazy: true}
 }
 
 func (t *GuestTable) recoverGuests() {
 	t.byTeam = map[string][]guest{}
 	_, lastCursor := t.member.Messages.GetInboxRange()
-	if _, err := t.member.Store.Get(guestsIndexedKey); err == nil {
+	if _, err := t.member.Store.Get(guestsIndexedKey); err == nil && !t.member.Store.HasLostWrites() {
 		t.isIndexed = true
 	} else if lastCursor == 0 {
 		t.markIndexed()
@@ -78,9 +78,14 @@ func (t *GuestTable) recoverGuests() {
 	}
 }
 
+// markIndexed writes guestsIndexedKey together with all guests. If that is lost, the next start reads the inbox again.
 func (t *GuestTable) markIndexed() {
 	t.isIndexed = true
-	t.member.Store.Write(nil, store.Operation{Key: guestsIndexedKey})
+	operations := []store.Operation{{Key: guestsIndexedKey}}
+	for _, team := range slices.Sorted(maps.Keys(t.byTeam)) {
+		operations = append(operations, t.encodeGuests(team))
+	}
+	t.member.Store.Write(nil, operations...)
 }
 
 // indexInbox records the guests among the entries of the last channelSenderWindow, unless that was done before.
@@ -111,7 +116,7 @@ func (t *GuestTable) indexInbox(ctx context.Context) error {
 	}
 	return t.service.config.Loop.Call(ctx, func() {
 		for team, guests := range earlier {
-			t.storeGuests(team, appendGuests(t.byTeam[team], guests...))
+			t.byTeam[team] = appendGuests(t.byTeam[team], guests...)
 		}
 		if isComplete {
 			t.markIndexed()

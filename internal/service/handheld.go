@@ -28,6 +28,10 @@ type Handheld struct {
 	Positions   *PositionTracker
 	Records     *RecordStore
 	Log         *MissionLog
+
+	coverage      *coverageSender
+	derived       derivedRecords
+	phoneReceipts phoneReceiptQueue
 }
 
 // component holds the dependencies of each component of a Handheld.
@@ -70,13 +74,14 @@ func newHandheld(service *Service, member Member) *Handheld {
 	h.Attachments = &AttachmentStore{component: base, waiters: waiterSet{}}
 	h.Phones, h.Guests = &PhoneRegistry{component: base}, &GuestTable{component: base}
 	h.Positions = &PositionTracker{component: base, devicePositions: map[string]devicePosition{}}
+	h.derived, h.phoneReceipts = derivedRecords{component: base, pendingCounts: map[uint64]int{}}, phoneReceiptQueue{component: base}
 	h.Phones.recoverPhones()
+	h.Inbox.recoverCorrespondents()
+	h.Guests.recoverGuests()
 	h.Log = &MissionLog{component: base}
 	h.Log.startReplica()
 	h.Phones.replicatePairings()
 	h.Positions.recoverRemotePosition()
-	h.Inbox.recoverCorrespondents()
-	h.Guests.recoverGuests()
 	member.Messages.SetNoticeBuilder(h.Outbox.buildNotice)
 	member.Messages.SetLossNoticeBuilder(h.Outbox.buildLossNotice)
 	member.Messages.SetRepeatBuilder(buildRepeatBody)
@@ -107,15 +112,14 @@ func newHandheld(service *Service, member Member) *Handheld {
 			h.service.refreshRoster()
 		}
 		h.Log.replica.Receive(delivery)
-		h.Inbox.recordCorrespondent(delivery)
-		h.Guests.recordDelivery(delivery)
-		h.Outbox.recordPhoneReceipts(delivery)
+		h.derived.applyDelivery(delivery)
 		h.Inbox.waiters.notifyWaiters("")
 	})
 	h.Attachments.observeAttachments()
 	h.Reports.observeReports()
 	h.Jobs.recoverJobs()
 	h.Reports.recoverWithdrawals()
+	h.phoneReceipts.recoverReceipts()
 	if member.Presence != nil {
 		h.Positions.startPositionReports()
 	}

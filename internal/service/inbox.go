@@ -151,15 +151,16 @@ func (r Reader) AcknowledgeInbox(ctx context.Context, cursor uint64) error {
 	return r.User.Inbox.acknowledgeCursor(ctx, message.NameReader(r.User.Phone, r.Name), cursor)
 }
 
-// acknowledgeCursor ignores the cursor of a disk that was rolled back.
+// acknowledgeCursor returns once the acknowledgement is synced. It ignores the cursor of a disk that was rolled back.
 func (i *Inbox) acknowledgeCursor(ctx context.Context, reader string, cursor uint64) error {
-	return i.handheld.runUntilDone(ctx, func(done func(error)) {
+	return i.handheld.runUntilSynced(ctx, func(done func(error)) {
 		isIssued := false
 		i.member.Store.Prefetch(func() { isIssued = i.member.Messages.IsCursorIssued(cursor) }, func() {
 			if isIssued {
-				i.member.Messages.Acknowledge(reader, cursor)
+				i.member.Messages.AcknowledgeDurably(reader, cursor, done)
+			} else {
+				done(nil)
 			}
-			done(nil)
 		})
 	})
 }

@@ -139,7 +139,7 @@ func (u User) getJob(id string) (Job, error) {
 		return Job{}, fmt.Errorf("job %q: %w", id, err)
 	}
 	if status, exists := u.Jobs.applyRefusal(status); err == nil && exists {
-		current, err := u.Jobs.describeJob(status)
+		current, err := u.Jobs.describeSyncedJob(status)
 		if err != nil {
 			return Job{}, err
 		}
@@ -152,8 +152,11 @@ func (u User) getJob(id string) (Job, error) {
 }
 
 // applyRefusal shows a refusal that a client may have had before the ledger has synced it. A withdrawn job
-// does not exist.
+// does not exist, and neither does a local one before its outcome is synced.
 func (t *JobTable) applyRefusal(status job.Status) (current job.Status, exists bool) {
+	if status.IsLocal() && !status.State.IsFinal() {
+		return status, false
+	}
 	if undecided, isFound := t.findUndecided(status.ID.String()); isFound && !status.State.IsFinal() && time.Now().After(undecided.getRefusalTime()) {
 		if undecided.Ticket.Withdraw() {
 			return status, false

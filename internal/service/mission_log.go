@@ -62,23 +62,25 @@ func (l *MissionLog) replayInbox() {
 		}
 		if err == nil { // a repair brings the event of a damaged entry
 			l.replica.Receive(delivery)
+			l.handheld.derived.applyDelivery(delivery)
 		}
 	}
 	l.isReplayed = true
 }
 
 // acknowledgeInbox implements replica.Config.Acknowledge. The cursor stays before a delivery whose notice about an
-// unpaired phone a restart would have to send.
+// unpaired phone a restart would have to send, or whose derived records it would have to write.
 func (l *MissionLog) acknowledgeInbox(cursor uint64) bool {
 	inbox := l.handheld.Inbox
 	if !inbox.hasLog { // it is no reader yet, and a later call covers cursor
 		return true
 	}
-	isPossible := l.isReplayed && inbox.pendingNoticeCount == 0
-	if isPossible {
-		l.member.Messages.Acknowledge(logReader, cursor)
+	if !l.isReplayed || inbox.pendingNoticeCount > 0 {
+		return false
 	}
-	return isPossible
+	applied := l.handheld.derived.limitCursor(cursor)
+	l.member.Messages.Acknowledge(logReader, applied)
+	return applied == cursor
 }
 
 // FollowEvents makes the log a reader of every inbox entry, and subscribes to the replica. onReceived follows each delivery.

@@ -127,20 +127,30 @@ func newJob(status job.Status, note []byte) Job {
 	return described
 }
 
-// readNote returns nil for a job without a note, or whose note is lost.
-func (t *JobTable) readNote(id job.ID) ([]byte, error) {
-	note, err := t.member.Store.Get(getNoteKey(id))
+// readNote returns nil for a job without a note, or whose note is lost. get is a method of store.Store.
+func readNote(id job.ID, get func(key string) ([]byte, error)) ([]byte, error) {
+	note, err := get(getNoteKey(id))
 	if errors.Is(err, store.ErrUnreadable) {
 		return nil, err
 	}
 	return note, nil
 }
 
-// describeJob reads the job's note on the loop. An open job has none, unless it was migrated.
-func (t *JobTable) describeJob(status job.Status) (_ Job, err error) {
+// describeJob reads the job's latest note on the loop.
+func (t *JobTable) describeJob(status job.Status) (Job, error) {
+	return readJob(status, t.member.Store.Get)
+}
+
+// describeSyncedJob is describeJob for a client, who must see no note that a power loss could take back.
+func (t *JobTable) describeSyncedJob(status job.Status) (Job, error) {
+	return readJob(status, t.member.Store.GetSynced)
+}
+
+// readJob reads no note for an open job, unless that was migrated.
+func readJob(status job.Status, get func(key string) ([]byte, error)) (_ Job, err error) {
 	var note []byte
 	if status.State.IsFinal() || len(status.Annotation) == 0 {
-		note, err = t.readNote(status.ID)
+		note, err = readNote(status.ID, get)
 	}
 	return newJob(status, note), err
 }
@@ -148,28 +158,32 @@ func (t *JobTable) describeJob(status job.Status) (_ Job, err error) {
 // updateNote applies change to the note of a job. It repeats a read or a write that the disk refuses, and calls
 // then, which may be nil, after the first write that succeeds.
 func (t *JobTable) updateNote(id job.ID, change func(*Note), then func()) {
+	t.tryUpdateNote(id, change, func(err error) {
+		if err != nil {
+			t.service.config.Loop.After(rewriteInterval, func() { t.updateNote(id, change, then) })
+		} else if then != nil {
+			then()
+		}
+	})
+}
+
+// tryUpdateNote is one attempt of updateNote. If done gets an error, the note is unchanged.
+func (t *JobTable) tryUpdateNote(id job.ID, change func(*Note), done func(error)) {
 	var stored []byte
 	var readErr error
-	retry := func() { t.service.config.Loop.After(rewriteInterval, func() { t.updateNote(id, change, then) }) }
-	t.member.Store.Prefetch(func() { stored, readErr = t.readNote(id) }, func() {
+	t.member.Store.Prefetch(func() { stored, readErr = readNote(id, t.member.Store.Get) }, func() {
 		if readErr != nil {
-			retry()
+			done(readErr)
 			return
 		}
 		var note Note
 		_ = json.Unmarshal(stored, &note) // most jobs have none
 		change(&note)
-		t.member.Store.Write(func(err error) {
-			if err != nil {
-				retry()
-			} else if then != nil {
-				then()
-			}
-		}, store.Operation{Key: getNoteKey(id), Value: encodeRecord(note), Archive: true, UseReserve: true})
+		t.member.Store.Write(done, store.Operation{Key: getNoteKey(id), Value: encodeRecord(note), Archive: true, UseReserve: true})
 	})
 }
 
-// describeJobs is describeJob for the jobs of a listing. It reads the disk outside the loop.
+// describeJobs is describeSyncedJob for the jobs of a listing. It reads the disk outside the loop.
 func (t *JobTable) describeJobs(ctx context.Context, statuses []job.Status) ([]Job, error) {
 	if len(statuses) == 0 {
 		return nil, nil
@@ -181,7 +195,7 @@ func (t *JobTable) describeJobs(ctx context.Context, statuses []job.Status) ([]J
 		jobs[index], indexByKey[key], firstKey, lastKey = newJob(status, nil), index, min(firstKey, key), max(lastKey, key)
 	}
 	notes, err := callOnLoop(ctx, t.service, func() (iter.Seq2[store.Record, error], error) {
-		return t.member.Store.Read(store.KeyRange{Prefix: notePrefix, Start: firstKey}), nil
+		return t.member.Store.Read(store.KeyRange{Prefix: notePrefix, Start: firstKey, IsSyncedOnly: true}), nil
 	})
 	if err != nil {
 		return nil, err
@@ -260,7 +274,7 @@ func (t *JobTable) recoverReport(key string, record []byte) {
 	case len(record) > 0:
 		t.migrateRecord(status, record)
 	case status.State.IsFinal():
-		t.handheld.Reports.reportOutcome(status)
+		t.handheld.coverage.recoverDueJob(status, func() { t.handheld.Reports.reportOutcome(status) })
 	}
 }
 

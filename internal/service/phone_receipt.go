@@ -72,15 +72,22 @@ func (u User) expectsPhoneReceipt(ctx context.Context, delivery message.Delivery
 		return false, nil
 	}
 	return readOnLoop(ctx, u.Handheld, func() (bool, error) {
-		return slices.ContainsFunc(ownIDs, func(id string) bool {
+		var readErr error
+		for _, id := range ownIDs {
 			status, err := u.member.Messages.ReadStatus(id)
-			return err == nil && status.SenderPhone == u.Phone
-		}), nil
+			if err == nil && status.SenderPhone == u.Phone {
+				return true, nil
+			}
+			if errors.Is(err, store.ErrUnreadable) {
+				readErr = err
+			}
+		}
+		return false, readErr
 	})
 }
 
 // sendPhoneReceipts reports state for the entries from the user's read cursor to lastCursor that expect a receipt.
-// A receipt that is lost leaves its message at client.PhoneUnconfirmed, which is still true.
+// It returns once the disk has those receipts. After an error, it has sent none.
 func (u User) sendPhoneReceipts(ctx context.Context, lastCursor uint64, state client.PhoneState) error {
 	if u.Phone == "" {
 		return nil
@@ -97,8 +104,8 @@ func (u User) sendPhoneReceipts(ctx context.Context, lastCursor uint64, state cl
 	}
 	idsBySender := map[mesh.NodeID][]string{}
 	for delivery, readErr := range entries {
-		if readErr != nil {
-			continue
+		if errors.Is(readErr, store.ErrUnreadable) {
+			return readErr
 		}
 		if delivery.Cursor > lastCursor {
 			break
@@ -110,13 +117,17 @@ func (u User) sendPhoneReceipts(ctx context.Context, lastCursor uint64, state cl
 		if sender := delivery.ID.Sender.ID; isExpected {
 			idsBySender[sender] = append(idsBySender[sender], delivery.ID.String())
 		}
-	}
-	for sender, ids := range idsBySender {
-		for batch := range slices.Chunk(ids, maxBatchIDCount) {
-			u.Outbox.PostMessage(newPhoneReceipt(sender, phoneReceiptBatch{u.Phone, state, batch}))
+		if delivery.Cursor == lastCursor { // a later entry may be unreadable
+			break
 		}
 	}
-	return nil
+	var receipts []duePhoneReceipt
+	for sender, ids := range idsBySender {
+		for batch := range slices.Chunk(ids, maxBatchIDCount) {
+			receipts = append(receipts, duePhoneReceipt{sender, phoneReceiptBatch{u.Phone, state, batch}})
+		}
+	}
+	return u.phoneReceipts.addReceipts(ctx, receipts)
 }
 
 func newPhoneReceipt(recipient mesh.NodeID, batch phoneReceiptBatch) message.Request {
@@ -135,15 +146,16 @@ func (o *Outbox) recordPhoneReceipts(delivery message.Delivery) {
 	}
 	added := PhoneReceipt{message.Phone{Handheld: delivery.ID.Sender.ID, Callsign: batch.Callsign}, batch.State}
 	for _, id := range batch.MessageIDs {
-		var receipts []PhoneReceipt
-		var sentErr, readErr error
-		o.member.Store.Prefetch(func() {
-			_, sentErr = o.member.Messages.ReadStatus(id)
-			receipts, readErr = o.readPhoneReceipts(id)
-		}, func() {
-			if sentErr == nil && readErr == nil {
-				o.member.Store.Write(nil, store.Operation{Key: phoneReceiptPrefix + id, Value: encodeRecord(mergePhoneReceipt(receipts, added)), Archive: true})
+		o.handheld.derived.writeRecord(delivery.Cursor, func() ([]store.Operation, error) {
+			_, sentErr := o.member.Messages.ReadStatus(id)
+			receipts, err := readPhoneReceipts(id, o.member.Store.Get)
+			if errors.Is(sentErr, store.ErrUnreadable) {
+				err = sentErr
 			}
+			if sentErr != nil || err != nil {
+				return nil, err
+			}
+			return []store.Operation{{Key: phoneReceiptPrefix + id, Value: encodeRecord(mergePhoneReceipt(receipts, added)), Archive: true, UseReserve: true}}, nil
 		})
 	}
 }
@@ -160,9 +172,9 @@ func mergePhoneReceipt(receipts []PhoneReceipt, added PhoneReceipt) []PhoneRecei
 	return receipts
 }
 
-// readPhoneReceipts returns none for a record that is absent or lost.
-func (o *Outbox) readPhoneReceipts(id string) (receipts []PhoneReceipt, _ error) {
-	record, err := o.member.Store.Get(phoneReceiptPrefix + id)
+// readPhoneReceipts returns none for a record that is absent or lost. get is a method of store.Store.
+func readPhoneReceipts(id string, get func(key string) ([]byte, error)) (receipts []PhoneReceipt, _ error) {
+	record, err := get(phoneReceiptPrefix + id)
 	if errors.Is(err, store.ErrUnreadable) {
 		return nil, err
 	}
@@ -188,7 +200,7 @@ func (o *Outbox) ListPhoneReceipts(ctx context.Context, statuses []message.Statu
 			for _, phone := range listNamedPhones(status.Content) {
 				receipts[index] = mergePhoneReceipt(receipts[index], PhoneReceipt{phone, client.PhoneUnconfirmed})
 			}
-			stored, err := o.readPhoneReceipts(status.ID.String())
+			stored, err := readPhoneReceipts(status.ID.String(), o.member.Store.GetSynced)
 			if err != nil {
 				readErr = err // the loop continues, so that one prefetch loads every record
 			}

@@ -19,7 +19,6 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/identity"
 	"github.com/vuhara/swarmnet/internal/mission/event"
 	"github.com/vuhara/swarmnet/internal/mission/roster"
@@ -51,6 +50,7 @@ type Phone struct {
 	// AwaitsPairing is set if a restore or damage has unpaired the phone. A full inbox waits for it until the owner revokes it.
 	AwaitsPairing bool `json:"awaits_pairing,omitempty"`
 
+	isReportDue bool                      // see phoneReceiptQueue.reportRevocation
 	contactedAt atomic.Pointer[time.Time] // of the latest request in this run
 	// session ends when the token is revoked or replaced.
 	session    context.Context
@@ -121,28 +121,31 @@ func sortPhones(phones iter.Seq[*Phone]) []*Phone {
 // If callsign has been used on this handheld, the phone gets it, and with it that person's messages, only with
 // isSamePerson. Otherwise it gets a numbered callsign, such as "Anna-2".
 func (r *PhoneRegistry) PairPhone(ctx context.Context, callsign string, isSamePerson bool) (*Phone, string, error) {
-	if !isSamePerson && r.findReadingPhone(callsign) != nil {
-		if err := r.RevokePhone(ctx, callsign); err != nil && !errors.Is(err, ErrNotFound) {
-			return nil, "", err
-		}
-	}
 	token := rand.Text()
 	digest := sha256.Sum256([]byte(token))
 	phone := &Phone{Callsign: roster.CanonicalizeName(callsign), PairedAt: time.Now().UTC(), TokenDigest: digest[:], IsNewPerson: !isSamePerson}
 	if phone.PersonID = event.UnidentifiedPerson; phone.IsNewPerson {
 		phone.PersonID = mathrand.Uint64() | 1
 	}
-	err := r.changePhone(ctx, func() (*Phone, error) {
+	var revoked *Phone
+	err := r.changePhones(ctx, func() ([]*Phone, error) {
 		switch previous := r.findAddressee(callsign, 0); {
 		case previous != nil && isSamePerson:
 			phone.Callsign = previous.Callsign // its messages and jobs carry that spelling
 		case previous != nil:
 			phone.Callsign = r.numberCallsign(phone.Callsign)
 		}
-		return phone, r.validateCallsign(phone.Callsign)
+		if revoked = r.buildRevocation(callsign); revoked != nil && !isSamePerson { // in one write, so that a refusal leaves the earlier phone paired
+			return []*Phone{revoked, phone}, r.validateCallsign(phone.Callsign, r.isPaired(callsign))
+		}
+		revoked = nil
+		return []*Phone{phone}, r.validateCallsign(phone.Callsign, false)
 	})
 	if err != nil {
 		return nil, "", err
+	}
+	if revoked != nil {
+		r.handheld.phoneReceipts.reportRevocation(ctx, callsign)
 	}
 	return phone, token, nil
 }
@@ -158,7 +161,8 @@ func (r *PhoneRegistry) numberCallsign(callsign string) string {
 	}
 }
 
-func (r *PhoneRegistry) validateCallsign(callsign string) error {
+// validateCallsign checks a pairing. With replacesPhone, the same write revokes a paired phone.
+func (r *PhoneRegistry) validateCallsign(callsign string, replacesPhone bool) error {
 	name, phones := identity.FoldCallsign(callsign), *r.phones.Load()
 	similar := r.handheld.GetRoster().FindSimilarName(callsign)
 	if previous := r.findAddressee(callsign, 0); previous != nil && previous.wasPaired() {
@@ -171,7 +175,7 @@ func (r *PhoneRegistry) validateCallsign(callsign string) error {
 		return fmt.Errorf("%w: callsign %q has a control character or one of @ , : /", ErrInvalidPairing, callsign)
 	case similar != "":
 		return fmt.Errorf("%w: callsign %q would be confused with %q; choose another", ErrInvalidPairing, callsign, similar)
-	case phones[name] == nil && len(phones) >= presence.MaxPhoneCount:
+	case phones[name] == nil && !replacesPhone && len(phones) >= presence.MaxPhoneCount:
 		return fmt.Errorf("%w: the handheld has its limit of %d phones", ErrInvalidPairing, presence.MaxPhoneCount)
 	}
 	return nil
@@ -180,21 +184,29 @@ func (r *PhoneRegistry) validateCallsign(callsign string) error {
 // RevokePhone returns once the handheld's disk no longer has the token of callsign. It tells the senders of the
 // messages that the phone has not acknowledged.
 func (r *PhoneRegistry) RevokePhone(ctx context.Context, callsign string) error {
-	var revoked *Phone
-	err := r.changePhone(ctx, func() (*Phone, error) {
-		paired := r.findReadingPhone(callsign)
-		if paired == nil {
-			return nil, fmt.Errorf("phone %q %w on %s", callsign, ErrNotFound, r.member.ID)
+	err := r.changePhones(ctx, func() ([]*Phone, error) {
+		if revoked := r.buildRevocation(callsign); revoked != nil {
+			return []*Phone{revoked}, nil
 		}
-		if revoked = r.newRevokedPhone(paired); paired.AwaitsPairing {
-			revoked.LastCursor = paired.LastCursor
-		}
-		return revoked, nil
+		return nil, fmt.Errorf("phone %q %w on %s", callsign, ErrNotFound, r.member.ID)
 	})
-	if err != nil {
-		return err
+	if err == nil {
+		r.handheld.phoneReceipts.reportRevocation(ctx, callsign)
 	}
-	return User{r.handheld, revoked.Callsign}.sendPhoneReceipts(ctx, revoked.LastCursor, client.PhoneNotPaired)
+	return err
+}
+
+// buildRevocation returns the record with which the owner revokes callsign, or nil if no phone reads its messages.
+func (r *PhoneRegistry) buildRevocation(callsign string) *Phone {
+	paired := r.findReadingPhone(callsign)
+	if paired == nil {
+		return nil
+	}
+	revoked := r.newRevokedPhone(paired)
+	if revoked.isReportDue = true; paired.AwaitsPairing {
+		revoked.LastCursor = paired.LastCursor
+	}
+	return revoked
 }
 
 func (r *PhoneRegistry) newRevokedPhone(paired *Phone) *Phone {
@@ -218,13 +230,8 @@ func (r *PhoneRegistry) findAddressee(callsign string, cursor uint64) *Phone {
 	return nil
 }
 
-func (r *PhoneRegistry) changePhone(ctx context.Context, buildRecord func() (*Phone, error)) error {
-	return r.handheld.runUntilDone(ctx, func(done func(error)) {
-		r.queueChange(phoneChange{func() ([]*Phone, error) {
-			phone, err := buildRecord()
-			return []*Phone{phone}, err
-		}, done})
-	})
+func (r *PhoneRegistry) changePhones(ctx context.Context, buildRecords func() ([]*Phone, error)) error {
+	return r.handheld.runUntilSynced(ctx, func(done func(error)) { r.queueChange(phoneChange{buildRecords, done}) })
 }
 
 func (r *PhoneRegistry) queueChange(change phoneChange) {
@@ -249,6 +256,9 @@ func (r *PhoneRegistry) writeFirstChange() {
 	var operations []store.Operation
 	for _, phone := range phones {
 		operations = append(operations, store.Operation{Key: phonePrefix + identity.FoldCallsign(phone.Callsign), Value: encodeRecord(phone), UseReserve: true})
+		if phone.isReportDue {
+			operations = append(operations, encodeRevocationFlag(phone.Callsign, true))
+		}
 	}
 	r.member.Store.Write(func(err error) {
 		if err == nil {

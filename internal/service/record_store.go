@@ -32,8 +32,12 @@ func (s *RecordStore) ReadRecords(ctx context.Context, keys []string) ([]Record,
 
 // VisitRecords calls visit with each record under prefix, in key order, until it returns an error.
 func (s *RecordStore) VisitRecords(ctx context.Context, prefix string, visit func(Record) error) error {
+	return s.visitRange(ctx, store.KeyRange{Prefix: prefix}, visit)
+}
+
+func (s *RecordStore) visitRange(ctx context.Context, keys store.KeyRange, visit func(Record) error) error {
 	records, err := callOnLoop(ctx, s.service, func() (iter.Seq2[store.Record, error], error) {
-		return s.member.Store.Read(store.KeyRange{Prefix: prefix}), nil
+		return s.member.Store.Read(keys), nil
 	})
 	if err != nil {
 		return err

@@ -201,6 +201,10 @@ func (r *Reporter) sendReport(report *preparedReport) {
 		r.unblockReport(id)
 		return
 	}
+	if r.withdrawingCounts.Has(id) {
+		r.service.config.Loop.After(reportRetryInterval, func() { r.prefetchAndSend(report) })
+		return
+	}
 	if replica.IsCopy(request) && len(request.Recipients) == 0 {
 		r.unblockReport(id)
 		r.awaitPost(report.final.Status)

@@ -23,7 +23,9 @@ type receiptTracker struct {
 	// missed holds the idempotency keys of the jobs whose reports wait for the enrollment of a post.
 	missed ordered.Map[job.ID, string]
 	// withdrawals holds the messages of the withdrawals that are not known to be delivered; see trackWithdrawal.
-	withdrawals       ordered.Map[job.ID, message.ID]
+	withdrawals ordered.Map[job.ID, message.ID]
+	// withdrawingCounts holds the withdrawals that wait for the disk; see beginWithdrawal.
+	withdrawingCounts ordered.Map[job.ID, int]
 	reviewedPosts     []mesh.NodeID
 	isReviewScheduled bool
 }
@@ -55,10 +57,10 @@ func (r *Reporter) findReport(current Job) (sent message.Status, err error) {
 	return message.Status{}, err
 }
 
-// isWithdrawn also finds a withdrawal that the note lacks after damage, or after a crash if a copy may follow.
+// isWithdrawn also finds a withdrawal that the note lacks after damage, a crash or a refused write.
 func (r *Reporter) isWithdrawn(current Job) bool {
-	if current.IsReportWithdrawn || current.IsReported && !current.IsReportMissed {
-		return current.IsReportWithdrawn
+	if current.IsReportWithdrawn {
+		return true
 	}
 	sent, isFound := r.member.Messages.GetByKey(withdrawalKeyPrefix + current.ID.String())
 	return isFound && sent.State != message.Pending

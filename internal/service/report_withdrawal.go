@@ -86,9 +86,9 @@ func (u User) withdrawJobs(ctx context.Context, batch string, isSelected func(Jo
 	return jobCount, withdrawnCount, errors.Join(group.Wait(), visitErr)
 }
 
-// WithdrawJob withdraws the report of a job, or keeps the job from sending one.
+// WithdrawJob withdraws the report of a job, or keeps the job from sending one. If the disk refuses that, the report stays due.
 func (u User) WithdrawJob(ctx context.Context, id string) error {
-	return u.runUntilDone(ctx, func(done func(error)) {
+	return u.runUntilSynced(ctx, func(done func(error)) {
 		var current Job
 		var err error
 		u.member.Store.Prefetch(func() {
@@ -99,8 +99,7 @@ func (u User) WithdrawJob(ctx context.Context, id string) error {
 			case err != nil || current.IsReportWithdrawn && !current.IsReported:
 				done(err)
 			case current.Report == nil:
-				u.Jobs.setDueFlag(current.IdempotencyKey, false)
-				u.Reports.recordWithdrawal(current.ID, done)
+				u.Jobs.tryUpdateNote(current.ID, markWithdrawn, u.Reports.beginWithdrawal(current, done))
 			default:
 				u.Reports.sendWithdrawal(current, done)
 			}
@@ -108,11 +107,23 @@ func (u User) WithdrawJob(ctx context.Context, id string) error {
 	})
 }
 
-func (r *Reporter) recordWithdrawal(id job.ID, done func(error)) {
-	r.handheld.Jobs.updateNote(id, func(note *Note) { note.IsReportWithdrawn = true }, func() {
-		r.handheld.Jobs.waiters.notifyWaiters(id.String())
-		done(nil)
-	})
+func markWithdrawn(note *Note) { note.IsReportWithdrawn = true }
+
+// beginWithdrawal holds back the report of current until finish is called with the result of the withdrawal's write.
+// finish clears the job's due flag unless that write has failed, and then calls done.
+func (r *Reporter) beginWithdrawal(current Job, done func(error)) (finish func(error)) {
+	r.withdrawingCounts.Set(current.ID, r.withdrawingCounts.Get(current.ID)+1)
+	return func(err error) {
+		r.withdrawingCounts.Set(current.ID, r.withdrawingCounts.Get(current.ID)-1)
+		if r.withdrawingCounts.Get(current.ID) == 0 {
+			r.withdrawingCounts.Delete(current.ID)
+		}
+		if err == nil {
+			r.handheld.Jobs.setDueFlag(current.IdempotencyKey, false)
+			r.handheld.Jobs.waiters.notifyWaiters(current.ID.String())
+		}
+		done(err)
+	}
 }
 
 // getWithdrawalKey returns the idempotency key of the withdrawal that follows lostCount lost or deleted ones.
@@ -165,19 +176,23 @@ func (r *Reporter) sendWithdrawal(current Job, done func(error)) {
 		done(err)
 		return
 	}
-	wasTracked := r.withdrawals.Has(current.ID)
-	r.handheld.Jobs.setDueFlag(current.IdempotencyKey, false)
-	r.trackWithdrawal(current.ID, sent.ID)
-	r.handheld.Outbox.awaitQueued(sent, nil, func(result SendResult) {
-		switch {
-		case result.Err == nil:
-			r.recordWithdrawal(current.ID, done)
-			return
-		case wasTracked:
-			r.trackWithdrawal(current.ID, message.ID{})
-		default:
-			r.untrackWithdrawal(current.ID)
+	finish := r.beginWithdrawal(current, func(err error) {
+		if err == nil {
+			r.recordWithdrawal(current.ID, sent.ID, func() { done(nil) })
+		} else {
+			done(err)
 		}
-		done(result.Err)
+	})
+	r.handheld.Outbox.awaitQueued(sent, nil, func(result SendResult) { finish(result.Err) })
+}
+
+// recordWithdrawal follows the sync of the withdrawal messageID. isWithdrawn finds that message while the disk refuses the note.
+func (r *Reporter) recordWithdrawal(id job.ID, messageID message.ID, done func()) {
+	r.trackWithdrawal(id, messageID)
+	r.handheld.Jobs.tryUpdateNote(id, markWithdrawn, func(err error) {
+		if err != nil {
+			r.handheld.Jobs.updateNote(id, markWithdrawn, nil)
+		}
+		done()
 	})
 }

@@ -84,6 +84,7 @@ type Messages interface {
 	SetFormerReaders(func(message.Delivery) []string)
 	SetOptionalReaders(listReaders func(message.Delivery) []string, hasBodyCopy func(message.Delivery) bool)
 	Acknowledge(reader string, cursor uint64)
+	AcknowledgeDurably(reader string, cursor uint64, done func(error))
 	GetReadCursor(reader string) uint64
 	GetInboxRange() (evicted, last uint64)
 	GetFeedbackTimeout() time.Duration

@@ -332,8 +332,13 @@ func (u User) postJob(ctx context.Context, request JobRequest) (Job, <-chan sync
 		var err error
 		submitted, err = u.startUserJob(request)
 		if err == nil {
-			u.Jobs.addToBatch(submitted, request.Batch)
-			u.Submitter.syncJob(submitted, synced)
+			u.Jobs.addToBatch(submitted, request.Batch, func(err error) {
+				if err == nil {
+					u.Submitter.syncJob(submitted, synced)
+				} else {
+					synced <- syncResult{submitted, false}
+				}
+			})
 		}
 		started <- err
 	}
@@ -372,7 +377,8 @@ func (u User) probeSubmission(request JobRequest) {
 		return
 	}
 	if existing, err := u.member.Jobs.FindByKey(request.IdempotencyKey); err == nil {
-		_, _ = u.Jobs.describeJob(existing)
+		_, _ = u.Jobs.describeSyncedJob(existing)
+		u.Jobs.isInBatch(newJob(existing, nil), request.Batch)
 	}
 }
 
@@ -398,7 +404,7 @@ func (u User) startUserJob(request JobRequest) (Job, error) {
 	if err != nil {
 		return Job{}, err
 	}
-	submitted, err := u.Jobs.describeJob(status)
+	submitted, err := u.Jobs.describeSyncedJob(status)
 	if err := cmp.Or(err, checkRepeatedReport(request, submitted)); err != nil {
 		return Job{}, err
 	}

@@ -125,10 +125,15 @@ func (i *Inbox) queueNotice(notice message.Request) {
 	i.sendNotice(notice)
 }
 
+// isTransientRefusal reports whether a message that was refused with err may be accepted later.
+func isTransientRefusal(err error) bool {
+	return errors.Is(err, message.ErrOutboxFull) || errors.Is(err, store.ErrUnreadable)
+}
+
 // sendNotice tries until the disk has notice, or it is refused for good.
 func (i *Inbox) sendNotice(notice message.Request) {
 	i.handheld.Outbox.sendInOrder(notice, func(result SendResult) {
-		if errors.Is(result.Err, message.ErrOutboxFull) || errors.Is(result.Err, store.ErrUnreadable) {
+		if isTransientRefusal(result.Err) {
 			i.service.config.Loop.After(rewriteInterval, func() { i.sendNotice(notice) })
 		} else {
 			i.pendingNoticeCount--

@@ -18,6 +18,7 @@ type prefetch struct {
 	values      map[string]*loadedValue
 	missing     []*loadedValue // what the latest probe could not get
 	isProbing   bool
+	outer       *prefetch // whose done has called Prefetch, during that call
 }
 
 // loadedValue is the result of a read outside the event loop.
@@ -36,7 +37,12 @@ type prefetcher struct {
 
 // Prefetch implements Store.
 func (e *Engine) Prefetch(probe, done func()) {
-	e.prefetcher.runProbe(&prefetch{probe: probe, done: done})
+	p := &prefetch{probe: probe, done: done}
+	if outer := e.prefetcher.running; outer != nil && !outer.isProbing {
+		p.outer = outer
+	}
+	e.prefetcher.runProbe(p)
+	p.outer = nil
 	e.prefetcher.startLoading()
 }
 
@@ -78,8 +84,10 @@ func (f *prefetcher) startLoading() {
 // getArchived returns the archive's value of key, from the running prefetch if possible.
 func (f *prefetcher) getArchived(key string) ([]byte, error) {
 	if p := f.running; p != nil {
-		if loaded := p.values[key]; loaded != nil {
-			return loaded.value, loaded.err
+		for owner := p; owner != nil; owner = owner.outer {
+			if loaded := owner.values[key]; loaded != nil {
+				return loaded.value, loaded.err
+			}
 		}
 		if p.isProbing {
 			if p.values == nil {

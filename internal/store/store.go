@@ -146,7 +146,7 @@ type Store interface {
 	// Prefetch keeps the disk reads of Get off the event loop. It calls probe, which must change nothing,
 	// and in which Get fails for a value that is not in memory. It loads those values and repeats probe
 	// until none is missing. Then it calls done in the same turn of the loop, possibly before it returns.
-	// In done, the keys that probe has read cost no disk access.
+	// In done, the keys that probe has read cost no disk access, also in a further call of Prefetch.
 	Prefetch(probe, done func())
 	// GetSyncDelay returns how long a sync takes at present. It grows while the disk is stalled.
 	GetSyncDelay() time.Duration

@@ -231,10 +231,18 @@ func (e *Endpoint) SetReaders(listReaders func(Delivery) []string) {
 }
 
 // Acknowledge records that reader has had its entries up to cursor. A reader from NameReader acknowledges for its person too.
-// It ignores a cursor beyond the newest entry.
+// It ignores a cursor beyond the newest entry. A crash may undo it, so it is for a reader that recognizes repeated entries.
 func (e *Endpoint) Acknowledge(reader string, cursor uint64) {
 	e.inbox.acknowledgeCursor(reader, cursor)
 	e.receiver.retryBuffered()
+}
+
+// AcknowledgeDurably is Acknowledge for a client. It takes effect when it is synced, and then calls done. After an error nothing has changed.
+func (e *Endpoint) AcknowledgeDurably(reader string, cursor uint64, done func(error)) {
+	e.inbox.acknowledgeDurably(reader, cursor, func(err error) {
+		e.receiver.retryBuffered()
+		done(err)
+	})
 }
 
 // GetReadCursor returns the highest cursor that reader has acknowledged, or 0.

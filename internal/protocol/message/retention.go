@@ -38,13 +38,16 @@ type retention struct {
 	scannedCursor uint64               // no entry up to it is deletable
 	readCursors   map[string]uint64    // by reader
 	allowances    map[string]allowance // by reader
-	listReaders   func(Delivery) []string
-	slowestReader string // has not acknowledged the oldest entry that could not be deleted
-	isFull        bool   // the latest ordinary message did not fit
+	// writtenCursors holds the acknowledgements that may be ahead of readCursors, because they wait for their sync.
+	writtenCursors map[string]uint64
+	listReaders    func(Delivery) []string
+	slowestReader  string // has not acknowledged the oldest entry that could not be deleted
+	isFull         bool   // the latest ordinary message did not fit
 }
 
 func (b *inbox) loadRetention() {
 	b.readCursors, b.listReaders = map[string]uint64{}, func(Delivery) []string { return []string{""} }
+	b.writtenCursors = map[string]uint64{}
 	for record := range readResident(b.store, readPrefix) {
 		b.readCursors[record.Key[len(readPrefix):]] = openRecord(record.Value).Uint()
 	}
@@ -69,17 +72,60 @@ func NameReader(person, name string) string {
 	return person + readerNameSeparator + name
 }
 
+// listAdvancedReaders returns reader and its person, as far as an acknowledgement of cursor advances them.
+func (b *inbox) listAdvancedReaders(reader string, cursor uint64) []string {
+	person, _, _ := strings.Cut(reader, readerNameSeparator)
+	return slices.DeleteFunc(slices.Compact([]string{person, reader}), func(name string) bool { return cursor <= b.readCursors[name] || cursor > b.lastCursor })
+}
+
+// encodeReadCursor never returns a lower cursor than before, because the earlier write may be confirmed first.
+func (b *inbox) encodeReadCursor(reader string, cursor uint64) store.Operation {
+	b.writtenCursors[reader] = max(b.writtenCursors[reader], cursor)
+	return store.Operation{Key: readPrefix + reader, Value: beginRecord().Uint(b.writtenCursors[reader]), UseReserve: true}
+}
+
+// raiseReadCursors changes only memory.
+func (b *inbox) raiseReadCursors(reader string, cursor uint64) {
+	for _, name := range b.listAdvancedReaders(reader, cursor) {
+		previous := b.readCursors[name]
+		b.readCursors[name], b.scannedCursor = cursor, min(b.scannedCursor, previous)
+		b.frontierCursor, b.purgedCursor = min(b.frontierCursor, previous), min(b.purgedCursor, previous)
+	}
+	if person, _, isNamed := strings.Cut(reader, readerNameSeparator); isNamed {
+		b.trimNamedReaders(person)
+	}
+}
+
 // acknowledgeCursor implements Endpoint.Acknowledge.
 func (b *inbox) acknowledgeCursor(reader string, cursor uint64) {
-	if person, _, isNamed := strings.Cut(reader, readerNameSeparator); isNamed {
-		b.acknowledgeCursor(person, cursor)
-		defer b.trimNamedReaders(person)
+	for _, name := range b.listAdvancedReaders(reader, cursor) {
+		b.store.Write(nil, b.encodeReadCursor(name, cursor))
 	}
-	if previous := b.readCursors[reader]; previous < cursor && cursor <= b.lastCursor {
-		b.readCursors[reader], b.scannedCursor = cursor, min(b.scannedCursor, previous)
-		b.frontierCursor, b.purgedCursor = min(b.frontierCursor, previous), min(b.purgedCursor, previous)
-		b.store.Write(nil, store.Operation{Key: readPrefix + reader, Value: beginRecord().Uint(cursor), UseReserve: true})
+	b.raiseReadCursors(reader, cursor)
+}
+
+// acknowledgeDurably implements Endpoint.AcknowledgeDurably.
+func (b *inbox) acknowledgeDurably(reader string, cursor uint64, done func(error)) {
+	readers := b.listAdvancedReaders(reader, cursor)
+	if len(readers) == 0 {
+		done(nil)
+		return
 	}
+	operations := make([]store.Operation, len(readers))
+	for index, name := range readers {
+		operations[index] = b.encodeReadCursor(name, cursor)
+	}
+	b.store.Write(func(err error) {
+		if err == nil {
+			b.raiseReadCursors(reader, cursor)
+		}
+		for _, name := range readers {
+			if b.writtenCursors[name] == cursor {
+				delete(b.writtenCursors, name)
+			}
+		}
+		done(err)
+	}, operations...)
 }
 
 // trimNamedReaders forgets the named reader of person that is farthest behind, if there are more than maxNamedReaders.

@@ -96,6 +96,9 @@ type Swarm struct {
 	authority *identity.Authority
 	keyrings  []*identity.Keyring
 
+	fileSystem  *crashingSystem
+	faultyDisks map[mesh.NodeID]*faultyStore
+
 	disks         map[mesh.NodeID]store.Store
 	replacedDisks map[mesh.NodeID]*replacedDisk
 }
@@ -170,7 +173,8 @@ func (s *Swarm) addNodes() (closeNodes func() error) {
 	s.authority, s.keyrings = mission.Authority, nil
 	fileSystem, err := host.OpenDirectory(filepath.Join(s.directory, "store"))
 	require.NoError(s.t, err)
-	log, err := s.loop.OpenStoreWith(store.Config{FileSystem: fileSystem, Logger: Logger, CapacityBytes: s.Options.StoreBytes, ArchiveInterval: 5 * time.Second})
+	s.fileSystem, s.faultyDisks = &crashingSystem{System: fileSystem}, map[mesh.NodeID]*faultyStore{}
+	log, err := s.loop.OpenStoreWith(store.Config{FileSystem: s.fileSystem, Logger: Logger, CapacityBytes: s.Options.StoreBytes, ArchiveInterval: 5 * time.Second})
 	require.NoError(s.t, err)
 	nodes := s.newNodeSet()
 	for _, device := range devices {
@@ -187,7 +191,13 @@ func (s *Swarm) addNodes() (closeNodes func() error) {
 	})
 	nodes.ServiceConfig.LocalScanners = scanners
 	s.Service = service.New(nodes.ServiceConfig)
-	return func() error { return errors.Join(scanners.Close(), log.Close(), nodes.Close()) }
+	return func() error {
+		scannersErr, storeErr := scanners.Close(), log.Close()
+		if s.fileSystem.isCrashed.Load() {
+			storeErr = nil
+		}
+		return errors.Join(scannersErr, storeErr, nodes.Close())
+	}
 }
 
 func (s *Swarm) newNodeSet() (nodes *nodeset.Set) {
@@ -216,6 +226,8 @@ func (s *Swarm) addNode(nodes *nodeset.Set, config assembly.Config) {
 	id := config.Environment.Self.ID
 	s.radios[id] = &switchedRadio{Radio: config.Radio}
 	config.Radio = s.radios[id]
+	s.faultyDisks[id] = &faultyStore{Store: config.Store}
+	config.Store = s.faultyDisks[id]
 	if s.Options.WrapStore != nil {
 		config.Store = s.Options.WrapStore(config.Store)
 	}
