@@ -87,7 +87,6 @@ func (c *Custodian) Tick() {
 	c.reviewCongestion()
 	c.timers.Tick()
 	c.loader.poll.sampleMotion()
-	c.marks.rewriteAfterFault(c.marks.store.GetFault())
 	c.marks.writeDirtyPages()
 }
 

@@ -58,7 +58,6 @@ type markTable struct {
 	nextNumber    uint64
 	dirtyPages    []uint64
 	isDirty       [markPageCount]bool
-	lastFault     string
 }
 
 func loadMarks(disk store.Store) *markTable {
@@ -167,18 +166,8 @@ func (t *markTable) raiseMark(stream streamID, delivered span) {
 	}
 }
 
-// rewriteAfterFault is called in every tick. A store with a fault may have refused any page, and the
-// deletion of the copies succeeds even then. Any change of fault counts, because a loss stays in it until a restart.
-func (t *markTable) rewriteAfterFault(fault string) {
-	for number := uint64(0); t.lastFault != "" && fault != t.lastFault && number < markPageCount; number++ {
-		if len(t.pages[number]) > 0 {
-			t.setPageDirty(number)
-		}
-	}
-	t.lastFault = fault
-}
-
-// writeDirtyPages writes the changed pages atomically with operations.
+// writeDirtyPages writes the changed pages atomically with operations. The store repeats a refused write and repairs a
+// damaged one, so no fault requires a rewrite of the table.
 func (t *markTable) writeDirtyPages(operations ...store.Operation) {
 	for _, number := range t.dirtyPages {
 		operations = append(operations, store.Operation{Key: formatKey(markPagePrefix, number), Value: t.encodePage(number), UseReserve: true})

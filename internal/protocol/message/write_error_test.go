@@ -1,6 +1,7 @@
 package message
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -26,23 +27,62 @@ func TestTransientWriteErrorDeletesNoHistory(t *testing.T) {
 	require.Equal(t, []int{len(bodies), len(bodies)}, []int{len(s.listSent(0)), len(s.readBodies(1))})
 }
 
-func TestRefusedMarksAreWrittenAgainWhileALossIsStillShown(t *testing.T) {
-	const loss = "stored records were lost"
+func TestRefusedMarksAreWrittenOnceTheDiskHasSpace(t *testing.T) {
 	f := newMarkFixture()
+	f.node.Disk.LimitBytes = f.node.Disk.GetSizeBytes()
+	f.world.Run(2 * time.Second)
+	var deletions []store.Operation
+	for _, valueBytes := range []int{100_000, 1000, 0} {
+		isFull := false
+		for ; !isFull; f.world.Run(100 * time.Millisecond) {
+			require.Less(t, len(deletions), 1000, "the store takes every value of %d bytes", valueBytes)
+			key := fmt.Sprint("filler/", len(deletions))
+			deletions = append(deletions, store.Operation{Key: key, Delete: true})
+			f.store.Write(func(err error) { isFull = err != nil }, store.Operation{Key: key, Value: make([]byte, valueBytes), UseReserve: true})
+		}
+	}
 	f.raiseMark(buildMark(0, 7))
-	f.store = refusingStore{f.node.Store}
-	f.rewriteAfterFault("the disk is full; " + loss)
 	f.writeDirtyPages()
-	f.store = f.node.Store
-	f.rewriteAfterFault(loss)
+	f.world.Run(2 * time.Second)
+	_, err := f.store.Get(formatKey(markPagePrefix, getPageNumber(0)))
+	require.ErrorIs(t, err, store.ErrNotFound)
+	f.store.Write(nil, deletions...)
 	f.syncAndRestart()
 	f.requireSequence(t, 0, 7)
 }
 
-// refusingStore discards every write.
-type refusingStore struct{ store.Store }
+// flappingStore shows a fault that changes with each call, and counts the written bytes of marks.
+type flappingStore struct {
+	store.Store
+	faultCount, writtenBytes int
+}
 
-func (refusingStore) Write(func(error), ...store.Operation) {}
+func (f *flappingStore) GetFault() string {
+	f.faultCount++
+	return fmt.Sprint("fault ", f.faultCount)
+}
+
+func (f *flappingStore) Write(done func(error), operations ...store.Operation) {
+	for _, operation := range operations {
+		if strings.HasPrefix(operation.Key, markPagePrefix) {
+			f.writtenBytes += len(operation.Value)
+		}
+	}
+	f.Store.Write(done, operations...)
+}
+
+func TestFaultOfADiskCausesNoWriteOfMarks(t *testing.T) {
+	s := newSwarm(t, 1, 2, 2)
+	marks := s.drones[0].marks
+	for streamNumber := range 1000 {
+		marks.raiseMark(buildMark(streamNumber, 7))
+	}
+	marks.writeDirtyPages()
+	disk := &flappingStore{Store: marks.store}
+	marks.store = disk
+	s.Run(3 * time.Second)
+	require.Zero(t, disk.writtenBytes)
+}
 
 // fullStore reports free space, and then refuses every write.
 type fullStore struct{ store.Store }
