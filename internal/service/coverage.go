@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/vuhara/swarmnet/client"
@@ -46,8 +45,8 @@ func (h *Handheld) observeCoverage() {
 			h.coverage.addJob(status)
 		}
 	})
-	for record := range h.member.Store.Read(store.KeyRange{Prefix: groundFlagPrefix, IsResidentOnly: true}) { // the key of a damaged flag suffices
-		h.coverage.recoverFlag(strings.TrimPrefix(record.Key, groundFlagPrefix))
+	for _, jobID := range store.ListFlags(h.member.Store, groundFlagPrefix) {
+		h.coverage.recoverFlag(jobID)
 	}
 }
 

@@ -3,7 +3,6 @@ package service
 import (
 	"context"
 	"encoding/json"
-	"strings"
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
@@ -85,8 +84,8 @@ func (q *phoneReceiptQueue) recoverReceipts() {
 			q.member.Store.Write(nil, store.Operation{Key: record.Key, Delete: true})
 		}
 	}
-	for record := range q.member.Store.Read(store.KeyRange{Prefix: dueRevocationPrefix, IsResidentOnly: true}) { // the key of a damaged flag suffices
-		q.scheduleRevocationReport(strings.TrimPrefix(record.Key, dueRevocationPrefix))
+	for _, callsign := range store.ListFlags(q.member.Store, dueRevocationPrefix) {
+		q.scheduleRevocationReport(callsign)
 	}
 }
 

@@ -48,15 +48,7 @@ func (f *faultyStore) Write(done func(error), operations ...store.Operation) {
 }
 
 func (f *faultyStore) failsGet(key string) bool {
-	if f.FailsRead == nil {
-		return false
-	}
-	for record := range f.Store.Read(store.KeyRange{Prefix: key, IsResidentOnly: true}) {
-		if record.Key == key {
-			return false
-		}
-	}
-	return f.FailsRead(key)
+	return f.FailsRead != nil && !slices.Contains(store.ListFlags(f.Store, key), "") && f.FailsRead(key)
 }
 
 func (f *faultyStore) Get(key string) ([]byte, error) {
