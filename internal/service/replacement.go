@@ -42,6 +42,10 @@ func (o *Outbox) buildLossNotice(lost message.Status, recipient mesh.NodeID) (me
 	text := fmt.Sprintf("Your message %s may NOT have reached %s (%s) or its other recipients. This handheld's disk lost it, and no drone has a copy. "+
 		"If you wrote it, send it again. Otherwise it was automatic, so check that they know of your open incidents.",
 		lost.ID, o.handheld.GetRoster().GetContact(recipient).Callsign, recipient)
+	if lost.IsUnsendable {
+		text = fmt.Sprintf("Your message %s%s was NOT sent, because it is too large for so many recipients, or this device cannot address them. Send a shorter one, or address fewer.",
+			quoteText(lost.Content), lost.ID)
+	}
 	return newNotice(message.Phone{Handheld: o.member.ID, Callsign: lost.SenderPhone}, "lost/"+lost.ID.String(), text), true
 }
 

@@ -104,9 +104,9 @@ func (r *Replica) Prepare(request message.Request, options Options) (message.Req
 		e.Names = options.Names
 	}
 	attached := listAttachments(t, options.AttachedIDs)
-	request.BuildEvent = func(id message.ID, sentAt time.Time) ([]byte, []store.Operation) {
+	request.BuildEvent = func(id message.ID, sentAt time.Time, maxBytes int) ([]byte, []store.Operation, error) {
 		e.ID, e.SentAt = id, sentAt
-		return r.signEvent(e, request, options, attached)
+		return r.signEvent(e, request, options, attached, maxBytes)
 	}
 	// A mayday does not wait for a failing disk. Without its names it only loses its order among earlier runs.
 	if t.err != nil && e.Kind != event.KindMayday && e.Kind != event.KindMessage {
@@ -245,25 +245,28 @@ func listAttachments(t *transaction, ids []message.ID) (attached []*storedEvent)
 }
 
 // signEvent implements message.Request.BuildEvent. The event shares the write of its message, so neither exists without the other.
-func (r *Replica) signEvent(e event.Event, request message.Request, options Options, attached []*storedEvent) ([]byte, []store.Operation) {
+func (r *Replica) signEvent(e event.Event, request message.Request, options Options, attached []*storedEvent, maxBytes int) ([]byte, []store.Operation, error) {
 	var body []byte
 	if !e.Has(event.Status) || e.Kind == event.KindAction {
 		body = append([]byte{}, request.Body...)
 	}
 	record := event.Sign(e, body, r.config.Signer)
 	record.ReceivedAt, record.Origin, record.IsAddressed = record.SentAt, options.Origin, true
+	encoded := event.AppendRecord(nil, record, false)
+	if excessBytes := len(encoded) - maxBytes; excessBytes > 0 {
+		return nil, nil, message.NewOversizeError(excessBytes)
+	}
 	r.author.pending.Set(e.ID, record)
 	if !e.IsDecision() && e.Kind != event.KindMarker { // another handheld's clock may have raised that of a marker
 		r.author.lastClock = record.Clock
 	}
-	encoded := event.AppendRecord(nil, record, false)
 	for _, stored := range attached {
-		if longer := event.AppendRecord(encoded, stored.Record, !stored.Has(event.Status)); len(longer)+len(request.Body) <= message.MaxBodyBytes {
+		if longer := event.AppendRecord(encoded, stored.Record, !stored.Has(event.Status)); len(longer) <= min(maxBytes, message.MaxBodyBytes-len(request.Body)) {
 			encoded = longer
 		}
 	}
 	own := store.Operation{Key: getOwnKey(e.ID), Value: (&storedEvent{Record: record}).encode(), IsUrgent: request.Urgent}
-	return slices.Clone(encoded), append(r.recordIntent(record, request, options), own)
+	return slices.Clone(encoded), append(r.recordIntent(record, request, options), own), nil
 }
 
 // HandleSent takes each status of this handheld's messages.

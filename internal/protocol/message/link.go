@@ -241,6 +241,7 @@ func (s *sender) getEnvelope(m *outgoing) *envelope {
 			e.slots = append(e.slots, slot{recipient: recipient, predecessor: predecessor.id})
 		}
 	}
+	e.slots = m.limitSlots(e.slots)
 	s.sealEnvelope(e, m)
 	m.envelope = e
 	return e

@@ -117,13 +117,18 @@ func (b *outbox) addMessage(request Request, recipients []mesh.NodeID, done func
 	if !b.ownerLanePhones[request.SenderPhone] {
 		m.lane = request.SenderPhone
 	}
+	var eventOperations []store.Operation
 	deferred, err := b.applyQuota(m, recipients)
+	if err == nil {
+		m.setRecipients(recipients, deferred)
+		eventOperations, err = b.completeContent(m)
+	}
 	if err != nil {
 		b.Counters["message_rejected"]++
 		return nil, err
 	}
 	lagging := b.listLagging(m, recipients, deferred)
-	added, operations := []*outgoing{m}, b.createMessage(m, recipients, deferred)
+	added, operations := []*outgoing{m}, append(b.createMessage(m), eventOperations...)
 	if len(lagging) > 0 {
 		repeat, repeatOperations := b.createRepeat(m, lagging)
 		m.repeatRecipients, added, operations = lagging, append(added, repeat), append(operations, repeatOperations...)
@@ -147,22 +152,25 @@ func (b *outbox) writeMessages(added []*outgoing, operations []store.Operation, 
 	}, operations...)
 }
 
-// createMessage gives m the next ID, and returns the operations that store it.
-func (b *outbox) createMessage(m *outgoing, recipients, deferred []mesh.NodeID) []store.Operation {
-	b.lastSequence++
-	lane, streamRecipients := m.lane, recipients
+// getNextID returns the ID that createMessage would give m.
+func (b *outbox) getNextID(m *outgoing) ID {
+	lane := m.lane
+	if m.isAllHands() {
+		lane += allHandsStreamSuffix
+	}
+	return ID{b.getLaneSender(lane), b.lastSequence + 1}
+}
+
+// createMessage gives m, which has its recipients, the next ID, and returns the operations that store it.
+func (b *outbox) createMessage(m *outgoing) []store.Operation {
+	streamRecipients := m.listAllRecipients()
 	if m.isAllHands() { // a stream of its own has the same span for every recipient
-		lane, streamRecipients = lane+allHandsStreamSuffix, []mesh.NodeID{0}
+		streamRecipients = []mesh.NodeID{0}
 	}
-	m.id, m.state, m.run = ID{b.getLaneSender(lane), b.lastSequence}, Queued, senderRun{b.Run, b.lineage}
+	m.id, m.state, m.run = b.getNextID(m), Queued, senderRun{b.Run, b.lineage}
+	b.lastSequence++
 	m.starts = b.streamEnds.appendMessage(m.id, streamRecipients)
-	m.setRecipients(recipients, deferred)
-	var eventOperations []store.Operation
-	if m.BuildEvent != nil {
-		m.Event, eventOperations = m.BuildEvent(m.id, m.sentAt)
-		m.BuildEvent = nil
-	}
-	operations := slices.Concat(m.encodeCreation(), b.extendBacklogs(m), m.encodeOwnerLanePhone(), eventOperations)
+	operations := slices.Concat(m.encodeCreation(), b.extendBacklogs(m), m.encodeOwnerLanePhone())
 	m.state = Pending
 	b.registerMessage(m)
 	return operations

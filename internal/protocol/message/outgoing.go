@@ -45,8 +45,9 @@ type progress struct {
 	isSenderRevoked bool
 	// lane names the person in whose order the message is. Except in a repeat, it differs from SenderPhone
 	// only after an upgrade from a release in which the phones shared the owner's order.
-	lane      string
-	abandoned []mesh.NodeID // the recipients for which no copy is left, ascending
+	lane         string
+	abandoned    []mesh.NodeID // the recipients for which no copy is left, ascending
+	isUnsendable bool          // see sender.rejectUnsendable
 }
 
 // The flags of an encoded progress.
@@ -54,6 +55,7 @@ const (
 	progressIsPlaceholder = 1 << iota // format 4 wrote such records for the messages whose own were lost
 	progressHasAbandoned
 	progressHasThirdCopy
+	progressIsUnsendable
 )
 
 // requestVersion marks a request that has a run and spanStarts.
@@ -127,6 +129,8 @@ func (m *outgoing) getStatus(waiting, revoked []mesh.NodeID) Status {
 	status.CopyCount = custody.CountCopies(status.Drones, p.hasThirdCopy)
 	if p.isSenderRevoked {
 		status.Detail = ErrRevoked.Error()
+	} else if status.IsUnsendable = p.isUnsendable; p.isUnsendable {
+		status.Detail = "it cannot be sent: with its recipients and their teams it exceeds a datagram, or it needs the group key, which a camera lacks"
 	} else if len(p.abandoned) > 0 {
 		status.Detail = fmt.Sprintf("the handheld's disk and the drones lost the content, which may not have reached %d of %d recipients", len(p.abandoned), len(all))
 	} else if revokedCount > 0 && m.detail == "" {
@@ -166,7 +170,7 @@ func (p *progress) encodeProgress() []byte {
 	record := appendID(beginRecord(), p.id).Text(string(p.state)).Node(p.drones[0]).Node(p.drones[1])
 	record = appendRanges(record, p.recipients).Bytes(p.delivered).Size(p.revokedCount).Bool(p.isSenderRevoked)
 	record = appendRanges(record, p.revoked).Text(p.lane)
-	record = record.Byte(encodeFlag(len(p.abandoned) > 0, progressHasAbandoned) | encodeFlag(p.hasThirdCopy, progressHasThirdCopy))
+	record = record.Byte(encodeFlag(len(p.abandoned) > 0, progressHasAbandoned) | encodeFlag(p.hasThirdCopy, progressHasThirdCopy) | encodeFlag(p.isUnsendable, progressIsUnsendable))
 	if len(p.abandoned) > 0 {
 		record = appendRanges(record, p.abandoned)
 	}
@@ -233,7 +237,7 @@ func decodeProgress(record []byte) (_ progress, isValid bool) {
 		if flags&progressIsPlaceholder != 0 {
 			reader.Fail()
 		}
-		p.hasThirdCopy = flags&progressHasThirdCopy != 0
+		p.hasThirdCopy, p.isUnsendable = flags&progressHasThirdCopy != 0, flags&progressIsUnsendable != 0
 		if flags&progressHasAbandoned != 0 {
 			p.abandoned = readRanges(reader)
 		}

@@ -63,7 +63,8 @@ func (b *outbox) needsDrones(key streamKey) bool {
 func (b *outbox) createRepeat(m *outgoing, recipients []mesh.NodeID) (*outgoing, []store.Operation) {
 	repeat := &outgoing{Request: Request{Content: m.Content}, sentAt: m.sentAt}
 	repeat.Body, repeat.lane, repeat.IsRepeat = m.BuildRepeatBody(m.id), b.selectRepeatLane(m.SenderPhone, recipients), true
-	return repeat, b.createMessage(repeat, recipients, b.listDeferred(repeat, recipients))
+	repeat.setRecipients(recipients, b.listDeferred(repeat, recipients))
+	return repeat, b.createMessage(repeat)
 }
 
 // selectRepeatLane returns the first lane for the repeats of phone in which no recipient waits for a message without content.

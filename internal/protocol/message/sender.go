@@ -87,6 +87,11 @@ func (s *sender) handleWritten(m *outgoing) {
 
 // startMessage appends a durable message to its recipients' streams and begins to transmit it.
 func (s *sender) startMessage(m *outgoing) {
+	if s.isUnsendable(m) {
+		m.progressTimer.Fire = func() { s.rejectUnsendable(m) }
+		s.timers.ScheduleAfter(&m.progressTimer, 0) // the builder of the notice is set before the first tick
+		return
+	}
 	m.isUrgent, m.queuedAt, m.isCustodyUnavailable = m.Urgent, s.Clock.Now(), len(m.recipients) == 0
 	m.progressTimer.Fire, m.submitTimer.Fire = func() { s.reportProgress(m) }, func() { s.handleSubmitTimer(m) }
 	if m.isAllHands() {

@@ -107,7 +107,8 @@ type Request struct {
 	// Groups lists the addressed groups: "command-post", or "team:" and a team's name. It is not stored.
 	Groups []string
 	// BuildEvent, if set, returns Content.Event once the message has its ID, and further operations for the write of the message.
-	BuildEvent func(id ID, sentAt time.Time) ([]byte, []store.Operation)
+	// If the event needs more than maxBytes, it has no effect, and returns the result of NewOversizeError.
+	BuildEvent func(id ID, sentAt time.Time, maxBytes int) ([]byte, []store.Operation, error)
 
 	isNotice bool // of a revocation or a loss, which no quota may refuse
 }
@@ -120,7 +121,7 @@ type State string
 // The message states.
 const (
 	Pending   State = "pending"   // not yet on the sender's disk
-	Rejected  State = "rejected"  // the sender's disk refused it, every copy is lost, or the sender or all other recipients were revoked
+	Rejected  State = "rejected"  // the sender's disk refused it, every copy is lost, it cannot be sent, or the sender or all other recipients were revoked
 	Queued    State = "queued"    // on the sender's disk
 	Stored    State = "stored"    // acknowledged: on two drones, like every earlier message to its recipients
 	Delivered State = "delivered" // on the disk of every recipient
@@ -142,6 +143,7 @@ type Status struct {
 	Revoked        []mesh.NodeID  // the recipients that were
 	Undelivered    []mesh.NodeID  // the recipients whose receipt has not arrived, ascending
 	Abandoned      []mesh.NodeID  // those of Undelivered for which no copy is left
+	IsUnsendable   bool           // it is Abandoned because it fits no datagram or cannot be sealed
 	Detail         string         // the cause of Rejected, or of the latest refusal by a drone
 	Carriers       []mesh.NodeID  // the other handhelds that have synced a Queued message, to give it to a drone
 	RepeatState    State          // of this message's repeat while that is undelivered, and otherwise empty

@@ -19,8 +19,6 @@ import (
 
 var sizePattern = regexp.MustCompile(`^[1-9][0-9]{0,5}x[1-9][0-9]{0,5}$`)
 
-func isJSON(data []byte) bool { return utf8.Valid(data) && json.Valid(data) }
-
 // parseContent converts the payload of a request into the body of addressed.
 func parseContent(content client.Content, addressed message.Content) (message.Content, error) {
 	parsed := addressed
@@ -40,6 +38,9 @@ func parseContent(content client.Content, addressed message.Content) (message.Co
 	}
 	if fieldCount != 1 {
 		return parsed, fmt.Errorf("%w: expected exactly one of text, data and bytes to be non-empty, got %d", errBadRequest, fieldCount)
+	}
+	if !isWithinJSONLimits(content.Data) {
+		return parsed, fmt.Errorf("%w: data is nested deeper than %d levels, or has a number of over %d digits; send it as bytes", errBadRequest, maxJSONDepth, maxJSONDigitCount)
 	}
 	mediaType, _, err := mime.ParseMediaType(parsed.ContentType)
 	if err != nil {

@@ -377,7 +377,9 @@ func (p *commandPost) send(request message.Request, options replica.Options) (_ 
 	}
 	if request.BuildEvent != nil {
 		var operations []store.Operation
-		sent.Event, operations = request.BuildEvent(id, sent.SentAt)
+		if sent.Event, operations, err = request.BuildEvent(id, sent.SentAt, message.MaxBodyBytes); err != nil {
+			return message.Status{}, err
+		}
 		p.storeRecords(operations)
 	}
 	if p.isSyncStalled {
