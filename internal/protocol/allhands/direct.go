@@ -64,7 +64,7 @@ func (e *Endpoint) deliverDirectly() {
 	}
 }
 
-// sendPage returns the number of entries that it has sent.
+// sendPage returns the number of receipts to await. That omits the maydays beyond the page, which may wait for later pages.
 func (e *Endpoint) sendPage(recipient mesh.NodeID) (count int) {
 	for id, p := range e.publications.All() {
 		if (count < maxIntakeCount || p.priority == PriorityMayday) && e.config.Outbox.IsPending(id, recipient) {
@@ -72,7 +72,7 @@ func (e *Endpoint) sendPage(recipient mesh.NodeID) (count int) {
 			e.sendDelivery(recipient, id, true)
 		}
 	}
-	return count
+	return min(count, maxIntakeCount)
 }
 
 // sendDelivery sends the published entry id in mesh.ClassMessage, unless both the entry and isUrgent allow mesh.ClassUrgent.

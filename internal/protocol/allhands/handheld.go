@@ -73,7 +73,9 @@ func NewEndpoint(config EndpointConfig) *Endpoint {
 	e.flushTimer.Fire, e.publishTimer.Fire, e.partitionTimer.Fire = e.batcher.flushBatches, e.sendDue, e.checkPartitions
 	e.directTimer.Fire = e.deliverDirectly
 	now := config.Environment.Clock.Now()
-	e.nextPollAt, e.paidUntil = now, [priorityCount]time.Duration{now, now, now}
+	for priority := range priorityCount {
+		e.duePolls[priority].nextPageAt, e.paidUntil[priority] = now, now
+	}
 	e.urgentIntake, e.ordinaryIntake = newIntake(e, true), newIntake(e, false)
 	return e
 }

@@ -15,8 +15,6 @@ const (
 	// The drones report new receipts, so the polls of a confirmed or transient entry only replace a lost report, and find an
 	// entry that the drones have lost. They back off from maxRetryInterval to maxPollInterval.
 	maxPollInterval = time.Minute
-	// A handheld polls at most pollsPerPage entries every maxRetryInterval, unless the answers bring new receipts.
-	pollsPerPage = 64
 	// maxDeliveryBytesPerSecond bounds the size of one handheld's submissions of a priority times their recipients, after a burst
 	// of burstDuration. Each priority has its own, so no other message delays a mayday.
 	maxDeliveryBytesPerSecond = 8 << 20
@@ -45,10 +43,9 @@ type publication struct {
 type publisher struct {
 	publications   ordered.Map[ID, *publication]
 	dueSubmissions [priorityCount]ordered.Map[ID, *publication]
-	duePolls       ordered.Map[ID, *publication]
+	duePolls       [priorityCount]pollQueue
 	paidUntil      [priorityCount]time.Duration // of maxDeliveryBytesPerSecond
-	nextPollAt     time.Duration
-	partitions     []mesh.NodeID // that the handheld heard at the last check
+	partitions     []mesh.NodeID                // that the handheld heard at the last check
 	publishTimer   timer.Timer
 	partitionTimer timer.Timer
 }
@@ -86,7 +83,9 @@ func (e *Endpoint) Escalate(id ID) {
 
 // PollAll asks for the state of every published entry soon.
 func (e *Endpoint) PollAll() {
-	e.nextPollAt = e.config.Environment.Clock.Now()
+	for priority := range e.duePolls {
+		e.duePolls[priority].nextPageAt = e.config.Environment.Clock.Now()
+	}
 	for _, p := range e.publications.All() {
 		p.attemptCount = 0
 		e.queuePublication(p)
@@ -96,7 +95,7 @@ func (e *Endpoint) PollAll() {
 func (e *Endpoint) dequeuePublication(p *publication) {
 	e.timers.Cancel(&p.timer)
 	e.dueSubmissions[p.priority].Delete(p.id)
-	e.duePolls.Delete(p.id)
+	e.duePolls[p.priority].Delete(p.id)
 }
 
 func (p *publication) isPolled() bool {
@@ -106,7 +105,7 @@ func (p *publication) isPolled() bool {
 func (e *Endpoint) queuePublication(p *publication) {
 	e.timers.Cancel(&p.timer)
 	if p.isPolled() {
-		e.duePolls.Set(p.id, p)
+		e.duePolls[p.priority].Set(p.id, p)
 	} else {
 		e.dueSubmissions[p.priority].Set(p.id, p)
 	}
@@ -155,19 +154,7 @@ func (e *Endpoint) sendDue() {
 			backlogBytes += e.sendPublication(p, best)
 		}
 	}
-	if e.duePolls.Len() > 0 && now >= e.nextPollAt {
-		e.nextPollAt = now + maxRetryInterval
-		pollCount := 0
-		for _, p := range e.duePolls.All() {
-			e.sendPublication(p, best)
-			if pollCount++; pollCount == pollsPerPage {
-				break
-			}
-		}
-	}
-	if e.duePolls.Len() > 0 {
-		e.timers.ScheduleWithin(&e.publishTimer, e.nextPollAt-now)
-	}
+	e.sendDuePolls(best)
 }
 
 // sendPublication submits or queries p at one drone, and queries it in each other partition.
@@ -227,6 +214,9 @@ func (e *Endpoint) handleState(drone mesh.NodeID, r *record) {
 	}
 	if r.flags.has(flagUnknown) {
 		e.dequeuePublication(p)
+		if p.isConfirmed && p.isKnown { // the drone may lack further entries
+			e.advancePolls(p.priority)
+		}
 		p.isKnown, p.lackingDrone = false, drone
 		e.queuePublication(p)
 		return
@@ -240,9 +230,8 @@ func (e *Endpoint) handleState(drone mesh.NodeID, r *record) {
 		p.isKnown, p.isTransient = true, !r.flags.has(flagDurable)
 	}
 	isChanged := e.config.Outbox.HandleState(r.ID, r.pending, drones)
-	if isChanged && e.duePolls.Len() > 0 {
-		e.nextPollAt = e.config.Environment.Clock.Now()
-		e.timers.ScheduleWithin(&e.publishTimer, 0)
+	if isChanged {
+		e.advancePolls(p.priority)
 	}
 	if e.publications.Has(r.ID) && p.isPolled() && (isChanged || !wasPolled) {
 		e.dequeuePublication(p)

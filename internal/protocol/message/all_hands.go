@@ -60,8 +60,9 @@ func (m *outgoing) countUndelivered() (count int) {
 
 // isHeldInBurst reports that the predecessors of m stay ordinary, except those to the posts. In a mass mayday, the backlogs of all
 // senders would otherwise pass the flow control at once. The log takes m without them, and a recipient repeats a blocked mayday itself.
+// No other message has such a repeat, so none is held.
 func (s *sender) isHeldInBurst(m *outgoing) bool {
-	return m.isAllHands() && s.network.IsInBroadcastBurst()
+	return m.isAllHands() && m.isMayday() && s.network.IsInBroadcastBurst()
 }
 
 // publishMessage gives the all-hands message m to the log. It precedes addLink.

@@ -14,6 +14,8 @@ const (
 	maxArrivalsPerSender = 4096
 	// Beyond maxArrivals each sender keeps urgentPushRank, so that blocked senders cannot stop the others.
 	maxArrivals = 4 * maxArrivalsPerSender
+	// Maydays may exceed both limits, up to maxArrivalsWithMaydays.
+	maxArrivalsWithMaydays = 4 * maxArrivals
 	// maxBufferedBytes bounds the content. A message beyond it is kept as a summary and requested in its turn.
 	maxBufferedBytes = 8 << 20
 	arrivalTimeout   = 4 * maxRetryInterval
@@ -98,13 +100,9 @@ func (b *reorderBuffer) findArrival(id ID) *arrival {
 func (b *reorderBuffer) recordArrival(described summary, origin replyTarget, now time.Duration) *arrival {
 	arrivals, index, found := b.findIndex(described.id)
 	if !found {
-		if count := len(arrivals); count >= maxArrivalsPerSender || count >= urgentPushRank && b.arrivalCount >= maxArrivals {
-			if index == count {
-				return nil
-			}
-			// Keep the messages that are due first, or a buffer full of later ones stalls the stream.
-			b.releaseArrival(arrivals[count-1])
-			arrivals = arrivals[:count-1]
+		var hasCapacity bool
+		if arrivals, hasCapacity = b.reserveArrival(arrivals, index, described.isMayday); !hasCapacity {
+			return nil
 		}
 		arrivals = slices.Insert(arrivals, index, &arrival{summary: described, firstHeardAt: now, provenance: provenance{createdBy: now}})
 		b.bySender.Set(described.id.Sender, arrivals)
@@ -124,6 +122,21 @@ func (b *reorderBuffer) recordArrival(described summary, origin replyTarget, now
 		b.escalateThrough(described.id)
 	}
 	return recorded
+}
+
+// reserveArrival returns the arrivals of a stream, without the one that a new one at index displaces. The messages that are due
+// first stay, or a buffer full of later ones would stall the stream. So do maydays, which get a repeat only while they are here.
+func (b *reorderBuffer) reserveArrival(arrivals []*arrival, index int, isMayday bool) (_ []*arrival, hasCapacity bool) {
+	if count := len(arrivals); count < maxArrivalsPerSender && (count < urgentPushRank || b.arrivalCount < maxArrivals) {
+		return arrivals, true
+	}
+	for last := len(arrivals) - 1; last >= max(index, urgentPushRank-1); last-- {
+		if !arrivals[last].isMayday {
+			b.releaseArrival(arrivals[last])
+			return slices.Delete(arrivals, last, last+1), true
+		}
+	}
+	return arrivals, index < urgentPushRank || isMayday && b.arrivalCount < maxArrivalsWithMaydays
 }
 
 // escalateThrough makes the arrival of id and those that it waits for urgent, also in other streams of their sender.
