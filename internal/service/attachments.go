@@ -100,10 +100,20 @@ func (a *AttachmentStore) applyAttachmentState(status message.Status) message.St
 	}
 	for _, reference := range ListAttachments(status.Content) {
 		if isQueued, detail := a.member.Attachments.IsQueued(reference.ID); isQueued {
-			status.State, status.Detail = message.Queued, detail
+			status.State, status.Detail, status.CopyCount, status.Drones = message.Queued, detail, 0, [2]mesh.NodeID{}
 		}
 	}
 	return status
+}
+
+// countCopies returns the lowest copy count of a message and its stored attachments. It reads as store.Store.Get does.
+func (a *AttachmentStore) countCopies(status message.Status) int {
+	const pairCopyCount = 2
+	lacksThirdCopy := func(reference attachment.Reference) bool { return !a.member.Attachments.HasThirdCopy(reference.ID) }
+	if status.CopyCount > pairCopyCount && slices.ContainsFunc(ListAttachments(status.Content), lacksThirdCopy) {
+		return pairCopyCount
+	}
+	return status.CopyCount
 }
 
 // AttachPhoto sends picture to the recipients of request, whose body is its thumbnail, and returns the request that

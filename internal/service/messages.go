@@ -159,6 +159,7 @@ func (o *Outbox) IsAwaitingPosts(ctx context.Context, id string) (bool, error) {
 
 func (o *Outbox) readMessageStatus(id string) (message.Status, error) {
 	status, err := o.member.Messages.ReadStatus(id)
+	status.CopyCount = o.handheld.Attachments.countCopies(status)
 	return o.handheld.Attachments.applyAttachmentState(status), err
 }
 

@@ -159,5 +159,5 @@ func (a *archive) removeOldest(value []byte) []store.Operation {
 		return deletions
 	}
 	a.Counters["attachment_evictions"]++
-	return append(deletions, store.Operation{Key: getContentKey(id), Delete: true, Archive: true})
+	return append(deletions, store.Operation{Key: getContentKey(id), Delete: true, Archive: true}, store.Operation{Key: getThirdCopyKey(id), Delete: true, Archive: true})
 }

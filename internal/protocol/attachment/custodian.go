@@ -34,6 +34,7 @@ type Custodian struct {
 	*announcer
 	config      CustodianConfig
 	held        ordered.Map[string, *heldAttachment] // by the ID of the custody item
+	notices     map[mesh.NodeID]*thirdCopyNotices    // by sender
 	reviewTimer timer.Timer
 }
 
@@ -47,7 +48,8 @@ type heldAttachment struct {
 // NewCustodian registers a Custodian for mesh.ProtocolAttachment.
 func NewCustodian(config CustodianConfig) *Custodian {
 	c := &Custodian{announcer: newAnnouncer(newPort(config.Environment, config.Network, config.Transfers)), config: config}
-	c.reviewTimer.Fire = c.reviewAttachments
+	c.reviewTimer.Fire, c.notices = c.reviewAttachments, map[mesh.NodeID]*thirdCopyNotices{}
+	c.handlers[kindNoticeAnswer] = c.handleNoticeAnswer
 	c.handlers[kindSubmission], c.handlers[kindRequest], c.handlers[kindReceipt] = c.handleSubmission, c.handleRequest, c.handleReceipt
 	config.Custody.Register(mesh.ProtocolAttachment, c)
 	return c
@@ -56,8 +58,9 @@ func NewCustodian(config CustodianConfig) *Custodian {
 // Tick runs the timers.
 func (c *Custodian) Tick() { c.timers.Tick() }
 
-// HandleReachable ends the backoff toward a recipient that has returned.
+// HandleReachable ends the backoff toward a handheld that has returned.
 func (c *Custodian) HandleReachable(recipient mesh.NodeID) {
+	c.resumeNotices(recipient)
 	if backlog := c.backlogs[recipient]; backlog != nil && backlog.timeoutCount > 0 {
 		backlog.timeoutCount = 0
 		c.timers.ScheduleWithin(&backlog.timer, sharingDelay)
@@ -126,6 +129,7 @@ func (c *Custodian) HandleRemoved(removed *custody.Copy, receipt []byte) {
 	}
 	c.setAnnounced(&held.obligation, false)
 	c.held.Delete(removed.ID)
+	c.removeNotice(removed.Origin, held.id)
 	if receipt != nil || removed.IsSuperseded() { // the other pair does not repeat an answer that was lost
 		c.answerSubmission(held, beginRecord(kindStored, held.id))
 	} else {

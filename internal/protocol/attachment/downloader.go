@@ -8,6 +8,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/timer"
 	"github.com/vuhara/swarmnet/internal/base/wire"
+	"github.com/vuhara/swarmnet/internal/protocol/duplicate"
 	"github.com/vuhara/swarmnet/internal/store"
 )
 
@@ -344,8 +345,10 @@ func (d *downloader) finishWrite(current *download, err error) {
 		}
 		return
 	}
-	for _, holder := range current.holders {
-		d.queueRecord(holder, beginRecord(kindReceipt, current.id), sharingDelay)
+	if duplicate.AllowsReceipts(d.Environment) {
+		for _, holder := range current.holders {
+			d.queueRecord(holder, beginRecord(kindReceipt, current.id), sharingDelay)
+		}
 	}
 	d.onReceived(current.id)
 }

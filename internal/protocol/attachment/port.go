@@ -20,9 +20,10 @@ const (
 	kindRefusal                               // of a submission
 	kindRequest
 	kindContent
-	kindStream  // the content follows as a stream
-	kindAbsence // the answer to a request for an attachment that the sender lacks
-	kindReceipt // the attachment is on the sender's disk
+	kindStream       // the content follows as a stream
+	kindAbsence      // the answer to a request for an attachment that the sender lacks
+	kindReceipt      // the attachment is on the sender's disk, or on three drones if the sender is a drone
+	kindNoticeAnswer // to a drone's kindReceipt
 )
 
 // transferClass is that of the attachments that nobody waits for.

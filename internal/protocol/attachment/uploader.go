@@ -50,12 +50,13 @@ type uploader struct {
 	uploads                                 ordered.Map[ID, *upload]
 	waiting                                 priorityQueue[*upload]
 	queuedBytes, cachedBytes, inFlightBytes int
+	unsyncedNotices                         map[ID]bool // see handleThirdCopy
 	lostCount                               int
 	submitTimer                             timer.Timer
 }
 
 func newUploader(disk *archive, isRevoked func(mesh.NodeID) bool, onStored func(ID)) *uploader {
-	u := &uploader{announcer: newAnnouncer(disk.port), archive: disk, isRevoked: isRevoked, onStored: onStored}
+	u := &uploader{announcer: newAnnouncer(disk.port), archive: disk, isRevoked: isRevoked, onStored: onStored, unsyncedNotices: map[ID]bool{}}
 	u.submitTimer.Fire = u.submitWaiting
 	u.handlers[kindStored], u.handlers[kindRefusal], u.handlers[kindReceipt] = u.handleStored, u.handleRefusal, u.handleReceipt
 	disk.isPinned = u.uploads.Has
@@ -245,6 +246,10 @@ func (u *uploader) handleStored(origin mesh.NodeID, id ID, _ *wire.Reader) {
 }
 
 func (u *uploader) handleReceipt(origin mesh.NodeID, id ID, _ *wire.Reader) {
+	if origin.IsDrone() {
+		u.handleThirdCopy(origin, id)
+		return
+	}
 	delivered := u.uploads.Get(id)
 	if delivered == nil {
 		return

@@ -24,6 +24,10 @@ import (
 // FaultName is the key of the fault in mesh.Environment.Faults.
 const FaultName = "duplicate_key"
 
+// AllowsReceipts reports whether a handheld may send a receipt that releases a copy. While another device runs its key, the
+// holders must keep everything for the device that stays on.
+func AllowsReceipts(environment *mesh.Environment) bool { return environment.Faults[FaultName] == "" }
+
 const (
 	kindReport byte = iota + 1 // the ID and the incarnation tag of each neighbor
 	kindProbe                  // see probe

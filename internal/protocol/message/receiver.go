@@ -253,7 +253,7 @@ func (r *receiver) recordAnnounced(holder mesh.NodeID, described summary) {
 // sendReceipt names the taken message described, with all that adjoin it. It sends none while another device runs this handheld's key:
 // the holders then keep the message, and the device that stays on gets it.
 func (r *receiver) sendReceipt(target replyTarget, described summary) {
-	if _, isDuplicated := r.Faults[duplicate.FaultName]; isDuplicated && described.id.Sender.ID != r.Self.ID {
+	if !duplicate.AllowsReceipts(r.Environment) && described.id.Sender.ID != r.Self.ID {
 		r.queueReply(target.id, described.buildReply(verdictWithheld))
 		return
 	}

@@ -1265,7 +1265,7 @@ components:
             recipients: {type: array, items: {$ref: "#/components/schemas/Contact"}}
             sent_at: {type: string, format: date-time}
             drones: {type: array, items: {type: string}}
-            copies: {type: integer, enum: [0, 2, 3], description: "The most drones that have held the message at once. A mayday, or a message that waits, gets a third, distant copy."}
+            copies: {type: integer, enum: [0, 2, 3], description: "The most drones that have held the message at once, or its picture if that has had fewer. A mayday, or a message that waits, gets a third, distant copy."}
             recipient_count: {type: integer}
             undelivered_count: {type: integer}
             undelivered: {type: array, items: {$ref: "#/components/schemas/Contact"}, description: A listing cuts it to 20.}
