@@ -239,7 +239,7 @@ func TestMaydayEscalatesItsPredecessorsToRescuersOnlyOutsideABurst(t *testing.T)
 		}
 		s.sendText(0, "earlier", 1)
 		s.Run(50 * time.Millisecond)
-		s.sendMayday(0)
+		s.sendRequest(0, buildRepeatedMayday())
 		s.Run(100 * time.Millisecond)
 		require.Equal(t, !isInBurst, len(s.readBodies(1)) > 0, isInBurst)
 		s.Filter = nil
