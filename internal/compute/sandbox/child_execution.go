@@ -22,6 +22,8 @@ type childExecution struct {
 	maxShare       float64
 	stepCount      int
 	owesReply      bool
+	isParked       bool // the handler waits in waitForStep
+	pendingSlice   time.Duration
 	// finalReply is set when the handler has returned.
 	finalReply func()
 	watchdog   *time.Timer
@@ -62,14 +64,23 @@ func (e *childExecution) beginStep(step command) {
 	e.changed.Broadcast()
 	if e.finalReply != nil {
 		e.finalReply()
-	} else if stepCount := e.stepCount; step.TimeSlice > 0 {
-		time.AfterFunc(step.TimeSlice, func() {
+	} else if e.pendingSlice = step.TimeSlice; !e.isParked {
+		e.startTimeSlice()
+	}
+}
+
+// startTimeSlice starts pendingSlice. A parked handler calls it once it runs, because on a busy computer the slice could
+// otherwise end before that in every step.
+func (e *childExecution) startTimeSlice() {
+	if stepCount := e.stepCount; e.pendingSlice > 0 {
+		time.AfterFunc(e.pendingSlice, func() {
 			e.changed.L.Lock()
 			defer e.changed.L.Unlock()
 			if e.stepCount == stepCount {
 				e.endStep(stateInterrupted, nil)
 			}
 		})
+		e.pendingSlice = 0
 	}
 }
 
@@ -88,8 +99,11 @@ func (e *childExecution) waitForStep(neededBytes int, share float64) error {
 	defer e.changed.L.Unlock()
 	for e.Context.Err() == nil && (!e.owesReply || neededBytes > e.availableBytes || share > e.maxShare) {
 		e.endStep(statePaused, nil)
+		e.isParked = true
 		e.changed.Wait()
+		e.isParked = false
 	}
+	e.startTimeSlice()
 	return e.Context.Err()
 }
 

@@ -185,6 +185,19 @@ func TestInterruptedHandlerContinuesInItsNextStep(t *testing.T) {
 	}
 }
 
+func TestEachStepAdvancesAPausedHandlerHoweverShortItsTimeSlice(t *testing.T) {
+	process, execution := newProcess(t), newExecution("echo")
+	requirePause(t, process, execution, 1, 1)
+	execution.TimeSlice = time.Nanosecond
+	for range 2 * len(execution.Input) {
+		if output, isDone, _ := process.Step(t.Context(), execution, len(execution.Input), 1); isDone {
+			require.Equal(t, execution.Input, output)
+			return
+		}
+	}
+	t.Fatal("the time slices ended before the handler ran")
+}
+
 func TestStoppedChildIsReplaced(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("progress is read from /proc")
