@@ -29,10 +29,7 @@ func (p *process) startAutopilot(config AutopilotConfig, missionDirectory string
 		if err != nil {
 			return nil, fmt.Errorf("autopilot.signing_key_file: %w", err)
 		}
-		if err := hideKeys(missionDirectory, config.SigningKeyFile); err != nil {
-			p.isolationErr = err
-			p.logger.Warn("ffmpeg can read autopilot.signing_key_file, and so could job commands", "error", err.Error())
-		}
+		p.recordIsolation(hideKeys(missionDirectory, config.SigningKeyFile))
 	}
 	p.startTask(connection.Run)
 	return vehicle, nil

@@ -50,6 +50,9 @@ type Config struct {
 	Position         *Coordinate     `yaml:"position"` // of a stationary node
 	Radio            RadioConfig     `yaml:"radio"`
 	Tuning           assembly.Tuning `yaml:"tuning"`
+	// AllowUnisolatedCommands runs ffmpeg and job commands on a system without mount namespaces, where they can read the
+	// device's key and data. It is off for that reason; turn it on only for trusted commands (journal/restore-operation.md).
+	AllowUnisolatedCommands bool `yaml:"allow_unisolated_commands"`
 }
 
 // Coordinate is a WGS 84 position in degrees.
@@ -112,11 +115,8 @@ type DroneConfig struct {
 	Autopilot AutopilotConfig   `yaml:"autopilot"`
 	JobKinds  []external.Config `yaml:"job_kinds"`
 	// Cores is how many scans or commands run at once. Zero means executor.CountSpareCores.
-	Cores int `yaml:"cores"`
-	// AllowUnisolatedCommands offers JobKinds on a system without mount namespaces, where their commands can read the
-	// device's key. It is off for that reason; turn it on only for trusted commands (journal/restore-operation.md).
-	AllowUnisolatedCommands bool   `yaml:"allow_unisolated_commands"`
-	Monitor                 string `yaml:"monitor"` // HOST:PORT of /metrics and /healthz; off by default
+	Cores   int    `yaml:"cores"`
+	Monitor string `yaml:"monitor"` // HOST:PORT of /metrics and /healthz; off by default
 	// Camera names the directory into which the drone's camera writes its images, or the URL of its stream.
 	Camera      string       `yaml:"camera"`
 	CameraMount camera.Mount `yaml:"camera_mount"`

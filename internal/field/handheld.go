@@ -52,7 +52,7 @@ func assembleHandheld(p *process, config HandheldConfig) error {
 }
 
 func serveAPI(p *process, config APIConfig, dataDirectory, mapDirectory string, node *assembly.Handheld, handhelds *service.Service) (*api.Server, error) {
-	token, err := api.LoadOrCreateToken(config.TokenFile)
+	token, err := p.loadToken(config.TokenFile)
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -115,5 +116,41 @@ func TestDroneThatCannotHideItsKeyRunsNoJobCommandUnlessAllowed(t *testing.T) {
 				require.Contains(c, []string{"", "unknown_kind"}, final.Reason)
 			}, testTimeout, 100*time.Millisecond)
 		})
+	}
+}
+
+func TestJobCommandCannotReadTheDataDirectoryOrAToken(t *testing.T) {
+	skipWithoutNamespaces(t)
+	s := newCameraSwarm(t)
+	post := s.startCommandPost()
+	profilePath, err := client.GetProfilePath()
+	require.NoError(t, err)
+	require.FileExists(t, profilePath)
+	for index := 1; index <= 2; index++ {
+		dataDirectory := t.TempDir()
+		secret := writeFile(t, filepath.Join(dataDirectory, "notes"), "private")
+		script := fmt.Sprintf("umount %s; cat %s /proc/$PPID/root%[2]s %s; echo end", dataDirectory, secret, profilePath)
+		text := fmt.Sprintf("id: d%d\ndata_directory: %s\nradio: {listen: %s, mesh_peers: [%s], access_peers: [%s]}\njob_kinds: [{kind: probe, command: [sh, -c, %q]}]",
+			index, dataDirectory, s.addresses[index], s.addresses[3-index], s.addresses[3], script)
+		config, err := LoadDroneConfig(writeFile(t, filepath.Join(s.directory, "drone.yaml"), text))
+		require.NoError(t, err)
+		s.startProcess(config.Config, true, func(p *process) error { return assembleDrone(context.Background(), p, config, nil) })
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	final, err := post.RunJob(ctx, client.JobRequest{Kind: "probe", Input: []byte("input"), AllowLate: true})
+	require.NoError(t, err)
+	require.Equal(t, "end\n", string(final.Output))
+}
+
+func TestNodeThatCannotHideItsSecretsRunsNoFFmpegUnlessAllowed(t *testing.T) {
+	if err := video.CheckPrograms(); err != nil {
+		t.Skip(err)
+	}
+	defer sandbox.RefuseCommands(nil)
+	for _, isAllowed := range []bool{true, false} {
+		p := &process{logger: slog.New(slog.DiscardHandler), allowsUnisolatedCommands: isAllowed}
+		p.recordIsolation(errors.ErrUnsupported)
+		require.Equal(t, !isAllowed, errors.Is(video.CheckPrograms(), sandbox.ErrUnisolated))
 	}
 }

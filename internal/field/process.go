@@ -33,10 +33,11 @@ type process struct {
 	radio       radio.Radio
 	devices     []radio.Device
 
-	isolationErr        error // why other programs cannot be kept from the keys
-	loggedBulletinCount int
-	tasks               sync.WaitGroup
-	closers             []func() error
+	isolationErr             error // why other programs cannot be kept from the keys and the data
+	allowsUnisolatedCommands bool
+	loggedBulletinCount      int
+	tasks                    sync.WaitGroup
+	closers                  []func() error
 }
 
 // runProcess opens the keys, the store and the radio, calls assemble, and runs the event loop until
@@ -72,9 +73,9 @@ func (p *process) openResources(config Config, isDrone bool, logger *slog.Logger
 	}
 	id := p.keyring.GetSelf().ID
 	p.logger = logger.With("node", id)
-	if p.isolationErr = hideKeys(config.MissionDirectory); p.isolationErr != nil {
-		p.logger.Warn("ffmpeg can read this device's key, and so could job commands", "error", p.isolationErr.Error())
-	}
+	p.allowsUnisolatedCommands = config.AllowUnisolatedCommands
+	p.recordIsolation(hideKeys(config.MissionDirectory))
+	p.recordIsolation(hideData(config.DataDirectory))
 	p.environment = p.loop.NewEnvironment(id, p.logger)
 	if err := rejectPartialRestore(config.DataDirectory); err != nil {
 		return err

@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os/exec"
 	"path/filepath"
@@ -13,6 +14,27 @@ import (
 var hiddenPaths struct {
 	sync.Mutex
 	paths []string
+	// refusal is the error of CheckIsolation.
+	refusal error
+}
+
+// ErrUnisolated reports that a program is not started, because it could read this device's secrets.
+var ErrUnisolated = errors.New("this system cannot keep other programs from the device's key and data")
+
+// RefuseCommands makes CheckIsolation fail with cause, which is an error of HidePaths. A nil cause ends that.
+func RefuseCommands(cause error) {
+	hiddenPaths.Lock()
+	defer hiddenPaths.Unlock()
+	if hiddenPaths.refusal = nil; cause != nil {
+		hiddenPaths.refusal = fmt.Errorf("%w (%w): allow user namespaces, or set allow_unisolated_commands", ErrUnisolated, cause)
+	}
+}
+
+// CheckIsolation returns an error that wraps ErrUnisolated after RefuseCommands.
+func CheckIsolation() error {
+	hiddenPaths.Lock()
+	defer hiddenPaths.Unlock()
+	return hiddenPaths.refusal
 }
 
 // HidePaths makes the files and directories at paths empty for each command that is later passed to IsolateCommand. It returns

@@ -56,10 +56,31 @@ func launchCommand(hiddenPaths, arguments []string) error {
 			return fmt.Errorf("hide %s: %w", path, err)
 		}
 	}
-	if err := unix.Prctl(unix.PR_CAP_AMBIENT, unix.PR_CAP_AMBIENT_CLEAR_ALL, 0, 0, 0); err != nil {
+	if err := dropCapabilities(); err != nil {
 		return fmt.Errorf("drop the capabilities: %w", err)
 	}
 	return unix.Exec(arguments[0], arguments, os.Environ())
+}
+
+// dropCapabilities keeps the command from unmounting a cover, and from following its parent's /proc/PID/root. A command of root
+// keeps CAP_DAC_OVERRIDE, because ffmpeg opens its input again, which may belong to another user.
+func dropCapabilities() error {
+	for capability := uintptr(0); os.Geteuid() == 0; capability++ {
+		if capability == unix.CAP_DAC_OVERRIDE {
+			continue
+		}
+		if err := unix.Prctl(unix.PR_CAPBSET_DROP, capability, 0, 0, 0); errors.Is(err, unix.EINVAL) { // beyond the kernel's last one
+			break
+		} else if err != nil {
+			return err
+		}
+	}
+	header, sets := unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, [2]unix.CapUserData{}
+	if err := unix.Capget(&header, &sets[0]); err != nil {
+		return err
+	}
+	sets[0].Inheritable, sets[1].Inheritable = 0, 0 // also empties the ambient set
+	return unix.Capset(&header, &sets[0])
 }
 
 // findAccessibleAncestor returns path, or the directory that denies access to it. A command that owns that directory could change its mode.

@@ -61,7 +61,10 @@ func IsVideo(source string) bool {
 	return IsStream(source) || slices.Contains(FileExtensions, strings.ToLower(filepath.Ext(source)))
 }
 
-// RedactSource removes the user information and the query from a stream's URL. It returns a path unchanged.
+// pathSecret matches a password in a URL's path, as in /user=admin&password=SECRET&channel=1 or /user=admin_password=SECRET_channel=1.
+var pathSecret = regexp.MustCompile(`(?i)((?:pass(?:word|wd|code)?|pwd?|loginpas|secret|token|key|auth)(?:=|%3D|:)).*?(&|_channel=|$)`)
+
+// RedactSource removes the user information, the query and a named password from a stream's URL. It returns a path unchanged.
 func RedactSource(source string) string {
 	scheme := streamScheme.FindString(source)
 	if scheme == "" {
@@ -71,7 +74,7 @@ func RedactSource(source string) string {
 	if err != nil {
 		return scheme
 	}
-	return scheme + parsed.Host + parsed.EscapedPath()
+	return scheme + parsed.Host + pathSecret.ReplaceAllString(parsed.EscapedPath(), "${1}xxxxx$2")
 }
 
 // ValidateStream checks the URL of a stream. Its error does not repeat the URL.
@@ -98,12 +101,15 @@ func listInputArguments(source string) []string {
 	return append([]string{"-protocol_whitelist", "http,https,tcp,tls", "-f", "data", "-probesize", "32", "-raw_packet_size", strconv.Itoa(downloadChunkBytes)}, connection...)
 }
 
-// CheckPrograms returns an error that wraps exec.ErrNotFound if ffmpeg or ffprobe is not installed.
+// CheckPrograms returns an error that wraps exec.ErrNotFound if ffmpeg or ffprobe is not installed, or sandbox.ErrUnisolated if they may not run.
 func CheckPrograms() error {
 	for _, program := range []string{"ffmpeg", "ffprobe"} {
 		if _, err := exec.LookPath(program); err != nil {
 			return fmt.Errorf("video needs ffmpeg 5.1 or later (on Debian: apt install ffmpeg): %w", err)
 		}
+	}
+	if err := sandbox.CheckIsolation(); err != nil {
+		return fmt.Errorf("ffmpeg may not run: %w", err)
 	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/compute/photo"
+	"github.com/vuhara/swarmnet/internal/compute/sandbox"
 	"github.com/vuhara/swarmnet/internal/mission/incident"
 	"github.com/vuhara/swarmnet/internal/mission/roster"
 	"github.com/vuhara/swarmnet/internal/mission/tiles"
@@ -70,6 +71,7 @@ var problemKinds = []struct {
 	{service.ErrMaydaysUnknown, http.StatusServiceUnavailable, "maydays_unknown", time.Second},
 	{service.ErrAttachmentUnavailable, http.StatusServiceUnavailable, "attachment_unavailable", time.Second},
 	{exec.ErrNotFound, http.StatusNotImplemented, "ffmpeg_missing", 0},
+	{sandbox.ErrUnisolated, http.StatusNotImplemented, "ffmpeg_unisolated", 0},
 	{store.ErrUnreadable, http.StatusServiceUnavailable, "store_unreadable", time.Second},
 	{store.ErrFull, http.StatusInsufficientStorage, "store_full", 30 * time.Second},
 }
