@@ -174,6 +174,9 @@ type Detection struct {
 // the warnings). None of these must be confused with a scan that has no detections.
 func (j Job) GetScan() (Scan, bool) {
 	var scan Scan
+	if j.Finding == "" && j.Kind != "" && j.Kind != "person" && j.Kind != "hotspot" { // it has not searched for people
+		return scan, false
+	}
 	err := json.Unmarshal(j.GetBestResult(), &scan)
 	return scan, err == nil && scan.Detections != nil && j.Finding != FindingNotScanned
 }

@@ -93,6 +93,7 @@ func newHandheld(service *Service, member Member) *Handheld {
 			observer.OnJob(member.ID, status)
 		}
 		h.Submitter.swarmWindow.recordJob(status)
+		h.Submitter.watchOpenJob(status)
 		h.Jobs.handleJob(status)
 	})
 	member.Messages.Observe(func(status message.Status) {

@@ -40,6 +40,7 @@ type Labels struct {
 
 	// The service sets the remaining fields.
 	Phone          string           `json:"phone,omitempty"`
+	MayScanLocally bool             `json:"any,omitempty"` // it was submitted with client.ScanOnAny
 	InputSHA256    []byte           `json:"sha256,omitempty"`
 	Position       *client.Position `json:"position,omitempty"` // the submitter's
 	PositionSource string           `json:"position_source,omitempty"`
@@ -254,6 +255,7 @@ func (t *JobTable) recoverJobs() {
 		t.recoverReport(key, records[key])
 	}
 	for status, input := range t.member.Jobs.GetOpenJobs() {
+		t.handheld.Submitter.watchOpenJob(status)
 		if input != nil {
 			t.service.previews.addInput(t.handheld, status, job.Request{Input: input}, true)
 		}

@@ -52,6 +52,7 @@ type Loop interface {
 // Jobs is the part of job.Requester that the service uses.
 type Jobs interface {
 	Submit(job.Request) (job.Status, error)
+	CompleteLocally(job.ID, job.LocalExecution)
 	IsShedByLag(job.Request) bool
 	IsDurable(job.ID) bool
 	Find(id string) (job.Status, error)

@@ -83,6 +83,7 @@ type Submitter struct {
 	keyLoading        sync.Once
 	areKeysLoaded     atomic.Bool // see loadKeys
 	swarmWindow       swarmWindow
+	takeover          takeoverState
 }
 
 // PrepareJob does the part of a submission that takes time in proportion to the file. It returns the
@@ -210,6 +211,7 @@ func (u User) SubmitJob(ctx context.Context, request JobRequest) (Job, error) {
 		if !errors.Is(err, errUseSwarm) {
 			return submitted, err
 		}
+		request.MayScanLocally = request.ScanOn == client.ScanOnAny && request.AllowLate
 		request.ReceivedAt = time.Now() // its wait for room must not cause a refusal
 	}
 	prepare, limited := request.Prepare, ctx

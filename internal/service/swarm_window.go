@@ -69,14 +69,21 @@ func (w *swarmWindow) releaseReservation() {
 	w.signalRoomLocked()
 }
 
+// closeFor gives the swarm no room for duration.
+func (w *swarmWindow) closeFor(duration time.Duration) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.closedUntil = time.Now().Add(duration)
+}
+
 // recordJob takes each durable state of a job.
 func (w *swarmWindow) recordJob(status job.Status) {
-	if status.IsLocal() {
-		return
-	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	delete(w.pending, status.ID)
+	if status.IsLocal() {
+		return
+	}
 	switch status.State {
 	case job.Pending:
 		w.pending[status.ID] = true

@@ -8,6 +8,7 @@ import (
 	"image"
 
 	"github.com/vuhara/swarmnet/internal/base/wire"
+	"github.com/vuhara/swarmnet/internal/compute/rowstream"
 	"github.com/vuhara/swarmnet/internal/compute/sandbox"
 	"github.com/vuhara/swarmnet/internal/compute/workmodel"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
@@ -108,6 +109,10 @@ func (s *LocalScanner) executeTask(ctx context.Context, task LocalTask) (output 
 	}
 	if err == nil {
 		reply, err = decodeReply(reply)
+	}
+	if _, isStream := rowstream.GetHeaderEnd(task.Input); isStream && errors.Is(err, job.ErrInputMismatch) {
+		// The checksum came with the input, which a user may have written. Scan's check of the known image finds a lasting fault.
+		return nil, nil, fmt.Errorf("%w: the checksum in the prepared input does not match its pixels", job.ErrExecutorDied)
 	}
 	if errors.Is(err, job.ErrInputMismatch) || errors.Is(err, job.ErrCorruptWeights) {
 		s.process.Close() // the next process decodes the weights again

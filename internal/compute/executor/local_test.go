@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -54,4 +55,15 @@ func TestLocalScanBlamesNoInputForAProcessThatCannotRun(t *testing.T) {
 	scanner.process.Limits = scanLimits
 	_, _, err = scanner.Scan(t.Context(), newLocalTask(KindPerson, sampledata.PersonImage))
 	require.NoError(t, err)
+}
+
+func TestWrongChecksumInAUsersRowStreamBlamesNoProcessor(t *testing.T) {
+	scanner := NewLocalScanner()
+	defer scanner.Close()
+	input := prepareFile(t, KindPerson, listTestFiles(t)["sequence"], PrepareOptions{}).Input
+	digit := &input[bytes.Index(input, []byte(`"crc":`))+len(`"crc":`)+4]
+	*digit ^= 1
+	_, _, err := scanner.Scan(t.Context(), newLocalTask(KindPerson, input))
+	require.ErrorContains(t, err, "checksum")
+	require.NotErrorIs(t, err, ErrFaultyProcessor)
 }

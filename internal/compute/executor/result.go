@@ -55,8 +55,9 @@ type Result struct {
 	Warnings []string `json:"warnings,omitempty"`
 }
 
-// ParseResult decodes the output of a built-in job kind. It supplies the verdict of a stored result that has none,
-// and the quality of its footprints if they cannot count as searched.
+// ParseResult decodes a scan. The output of an external kind is one only if it states a verdict, because the detections of a
+// boat counter say nothing about people. ParseResult supplies the verdict of a built-in kind's stored result that has none,
+// and the quality of footprints that cannot count as searched.
 func ParseResult(kind string, output []byte) (Result, error) {
 	var result Result
 	if err := json.Unmarshal(output, &result); err != nil {
@@ -65,7 +66,11 @@ func ParseResult(kind string, output []byte) (Result, error) {
 	if result.Detections == nil {
 		return Result{}, fmt.Errorf("job output is not a scan result: the field %q is missing", "detections")
 	}
-	if result.Verdict == "" {
+	if _, isBuiltIn := detectors[kind]; !isBuiltIn {
+		if err := result.validateExternal(); err != nil {
+			return Result{}, fmt.Errorf("job output is not a scan result: %w", err)
+		}
+	} else if result.Verdict == "" {
 		result.Verdict = getVerdict(kind, len(result.Detections), len(result.Warnings) > 0)
 		if slices.ContainsFunc(result.Warnings, func(warning string) bool { return strings.HasPrefix(warning, "blank image") }) {
 			result.Verdict = VerdictBlank
@@ -77,6 +82,28 @@ func ParseResult(kind string, output []byte) (Result, error) {
 		}
 	}
 	return result, nil
+}
+
+// validateExternal requires a known verdict, and makes r claim no more than a built-in kind would.
+func (r *Result) validateExternal() error {
+	switch r.Verdict {
+	case VerdictPeopleFound, VerdictNobodyFound:
+		if isEmpty := len(r.Detections) == 0; isEmpty != (r.Verdict == VerdictNobodyFound) {
+			r.AddWarning(fmt.Sprintf("the job kind gave the verdict %s with %d detections", r.Verdict, len(r.Detections)))
+			r.Verdict, r.Footprints = getVerdict(KindPerson, len(r.Detections), true), nil
+		}
+	case VerdictHotSpotsFound, VerdictNoHotSpots, VerdictNotThermal, VerdictBlank, VerdictInconclusive:
+		r.Footprints = nil
+	default:
+		return fmt.Errorf("the field %q is %q, expected a value such as %q", "verdict", r.Verdict, VerdictPeopleFound)
+	}
+	if len(r.Detections) > 0 {
+		r.Detections[0].IsRepeat = false // a report needs a person
+	}
+	if len(r.Detections) > MaxDetectionCount {
+		return r.truncateDetections()
+	}
+	return nil
 }
 
 // getVerdict returns the verdict of an image that was scanned.

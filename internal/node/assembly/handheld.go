@@ -39,7 +39,7 @@ func NewHandheld(config Config) (*Handheld, error) {
 	n := &Handheld{Stack: layers}
 	n.Jobs = job.NewRequester(job.RequesterConfig{
 		Environment: environment, Network: n.Router, Transfers: n.Transfers, Store: config.Store,
-		Tuning: config.Tuning.Job,
+		Tuning: config.Tuning.Job, IsRevoked: config.Keyring.IsRevoked,
 	})
 	n.sampler = telemetry.NewSampler(environment, n.Router)
 	n.Jobs.Observe(n.sampler.RecordJob)

@@ -410,3 +410,23 @@ func TestLateSyncOfAWipedPartnerConfirmsNothing(t *testing.T) {
 	s.Filter = nil
 	s.waitForPair(repairTimeout)
 }
+
+func TestOfferThatAnEmptyReceiptHasOvertakenLeavesNoCopy(t *testing.T) {
+	s := newTestSwarm(t, 3, Tuning{})
+	var offers []harness.Datagram
+	s.Filter = func(d harness.Datagram) bool {
+		if d.Protocol == mesh.ProtocolCustody && d.Payload[0] == typeOffer {
+			d.Payload = append([]byte{}, d.Payload...)
+			offers = append(offers, d)
+		}
+		return true
+	}
+	s.addItem()
+	s.Filter = nil
+	s.drones[0].Release(itemID, nil)
+	s.Deliver(offers[0], time.Second)
+	s.Run(time.Minute)
+	for _, drone := range s.drones {
+		require.Zero(t, drone.GetCopyCount())
+	}
+}

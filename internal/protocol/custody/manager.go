@@ -30,6 +30,8 @@ const (
 	defaultCapacityBytes = 96 << 20
 	// maxReceipts bounds the receipts remembered to answer late offers of released items.
 	maxReceipts = 1024
+	// emptyReceiptLifetime exceeds the time for which an offer can be under way.
+	emptyReceiptLifetime = 10 * time.Second
 )
 
 // Tuning adjusts a Manager. The zero value is the default.
@@ -193,6 +195,7 @@ func (m *Manager) Release(id string, receipt []byte) {
 	if c := m.copies.Get(id); c != nil {
 		m.forwardReceipt(c, receipt, 0)
 		m.rememberReceipt(id, receipt)
+		m.noteEmptyReceipt(id, receipt)
 		m.removeCopy(c, receipt)
 	}
 }

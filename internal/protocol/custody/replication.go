@@ -81,7 +81,7 @@ func (r *replicator) createOfferedCopy(origin mesh.Peer, offered *offer) *Copy {
 		r.sendRelease(origin.ID, offered.class, offered.ID, r.receipts.Get(offered.ID))
 	case r.AwaitPredecessors(&offered.Item, func() { r.handleOffer(origin, offered) }):
 		offered.flags &^= flagSynced // its sender may drop the copy while the offer waits
-	case mayBeReleased || !r.canAcceptOffer(offered, isDistant):
+	case mayBeReleased || r.hasRecentEmptyReceipt(offered.ID) || !r.canAcceptOffer(offered, isDistant):
 		r.countEvent("custody_offers_refused")
 		r.sendAbsence(origin.ID, offered.class, absence{offered.ID, offered.assignment.generation, causeRefused})
 	default:
@@ -280,6 +280,7 @@ func (t *copyTable) loseHolder(c *Copy, h *holder, isRejected bool) {
 
 func (r *replicator) handleRelease(origin mesh.NodeID, id string, receipt []byte) {
 	r.rememberReceipt(id, receipt)
+	r.noteEmptyReceipt(id, receipt)
 	if c := r.copies.Get(id); c != nil {
 		r.forwardReceipt(c, receipt, origin)
 		r.dropCopy(c, append([]byte{}, receipt...))

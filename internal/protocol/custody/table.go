@@ -10,14 +10,15 @@ import (
 // copyTable holds a drone's copies and their holders. It is the state that the parts of a Manager share.
 type copyTable struct {
 	sender
-	owners          [mesh.ProtocolCount]Owner
-	copies          ordered.Map[string, *Copy]
-	unsettled       ordered.Map[string, *Copy] // the copies that each scan advances
-	receipts        ordered.Map[string, []byte]
-	orphans         ordered.Map[*Copy, struct{}]
-	absenceCause    absenceCause // causeDamaged if the disk had lost records at start
-	hasStartedEmpty bool         // the disk had no copy at start
-	peers           ordered.Map[mesh.NodeID, *peer]
+	owners            [mesh.ProtocolCount]Owner
+	copies            ordered.Map[string, *Copy]
+	unsettled         ordered.Map[string, *Copy] // the copies that each scan advances
+	receipts          ordered.Map[string, []byte]
+	emptyReceiptTimes ordered.Map[string, time.Duration]
+	orphans           ordered.Map[*Copy, struct{}]
+	absenceCause      absenceCause // causeDamaged if the disk had lost records at start
+	hasStartedEmpty   bool         // the disk had no copy at start
+	peers             ordered.Map[mesh.NodeID, *peer]
 	quotas
 	survey       survey
 	releaseTimes [mesh.ProtocolCount]releaseTime
@@ -45,6 +46,19 @@ func (t *copyTable) rememberReceipt(id string, receipt []byte) {
 	}
 	t.receipts.Set(id, append([]byte{}, receipt...))
 	t.receipts.Trim(maxReceipts, nil)
+}
+
+// noteEmptyReceipt makes this drone refuse offers of the item id for emptyReceiptLifetime, if receipt is empty. An offer that the
+// release has overtaken would otherwise bring the item back, and could do so in each further round.
+func (t *copyTable) noteEmptyReceipt(id string, receipt []byte) {
+	if len(receipt) == 0 {
+		t.emptyReceiptTimes.Set(id, t.config.Environment.Clock.Now())
+		t.emptyReceiptTimes.Trim(maxReceipts, nil)
+	}
+}
+
+func (t *copyTable) hasRecentEmptyReceipt(id string) bool {
+	return t.emptyReceiptTimes.Has(id) && t.config.Environment.Clock.Now()-t.emptyReceiptTimes.Get(id) < emptyReceiptLifetime
 }
 
 // forwardReceipt passes the receipt of c to its holders other than source. It travels through the primary.

@@ -28,6 +28,7 @@ type verifier struct {
 	knownScans
 	repeatTable
 	disputeTable
+	doubtSweep
 }
 
 // knownScans is the state of the scans of the known image.
@@ -50,6 +51,7 @@ func newVerifier(s *scheduler) *verifier {
 	if cause, isExcluded := ReadExclusion(s.config.Store, exclusionKey); isExcluded {
 		v.setExclusion(cause)
 	}
+	v.recoverSweep()
 	return v
 }
 
@@ -73,6 +75,7 @@ func (v *verifier) advance(now time.Duration) {
 	}
 	v.advanceDisputes(now)
 	v.advanceRepeats(now)
+	v.advanceSweep(now)
 }
 
 // countScan notes that this drone has completed an execution of a job.
@@ -116,7 +119,7 @@ func (v *verifier) recordRightScan() {
 	v.requestUpdate()
 }
 
-// excludeSelf stops all executions, and tells the requesters of this drone's recent results to doubt them.
+// excludeSelf stops all executions, and tells the requesters of this drone's results to doubt them.
 func (v *verifier) excludeSelf(cause string) {
 	v.rightScanCount = 0
 	if v.isExcluded {
@@ -125,6 +128,7 @@ func (v *verifier) excludeSelf(cause string) {
 	v.setExclusion(cause)
 	v.countEvent("job_exclusions")
 	v.environment.Record(audit.Event{Kind: audit.Excluded})
+	v.startSweep()
 	v.config.Store.Write(nil, store.Operation{Key: exclusionKey, Value: []byte(cause), UseReserve: true, StartsSync: true})
 	for _, t := range v.queue {
 		v.stopExecution(t)

@@ -33,16 +33,18 @@ type ledger struct {
 type openJob struct {
 	record
 	progress
-	published      Status
-	submittedAt    time.Duration
-	input          []byte // nil after a restart, unless the job allows a late result
-	isInputWritten bool
-	isDurable      bool
-	isRecovered    bool          // an earlier incarnation submitted it
-	syncedToken    token         // the token of the latest synced record
-	rewriteAt      time.Duration // non-zero after a failed write
-	firstTicket    *Ticket       // Ticket, also after the decision
-	onDiscard      func(Status)
+	published   Status
+	submittedAt time.Duration // an estimate by the wall clock if isRecovered
+	// latestSubmissionAt is not before the true submission, whatever the wall clock says. Only it can fail the job.
+	latestSubmissionAt time.Duration
+	input              []byte // nil after a restart, unless the job allows a late result
+	isInputWritten     bool
+	isDurable          bool
+	isRecovered        bool          // an earlier incarnation submitted it
+	syncedToken        token         // the token of the latest synced record
+	rewriteAt          time.Duration // non-zero after a failed write
+	firstTicket        *Ticket       // Ticket, also after the decision
+	onDiscard          func(Status)
 	// deferredCorrections handle, once the job is final, the corrections that arrived before. The key is Correction.getItemID.
 	deferredCorrections ordered.Map[string, func()]
 	// isAdmissionHeld reports that two drones have stored the job before the handheld has.
@@ -312,7 +314,7 @@ func (l *ledger) visitResident(prefix string, decode func([]byte) (*record, erro
 
 func (l *ledger) reopenJob(stored *record) *openJob {
 	job := &openJob{record: *stored, isDurable: true, isRecovered: true, syncedToken: stored.token}
-	// A wrong wall clock can only move the deadline.
+	job.latestSubmissionAt = l.getNow() - max(job.Timing.Placed, job.Timing.Accepted)
 	job.submittedAt = l.getNow() - max(0, l.environment.Clock.WallTime().Sub(job.SubmittedAt))
 	job.phase, job.IsRecovering = phaseRecovering, true
 	job.input, _ = l.store.Get(job.ID.getKey(inputPrefix)) // resident, so an error means that it is lost

@@ -23,7 +23,7 @@ func TestOldestTombstonesYieldBeyondTheCapacity(t *testing.T) {
 			s.startDrone(s.drones[mesh.DroneID(0)].Restart())
 			s.drones[mesh.DroneID(0)].worker.tombstones.capacityBytes = capacityCount * uint64(tombstoneOverheadBytes+len(receipt))
 		}
-		s.drones[mesh.DroneID(0)].worker.tombstones.addTombstone(ID{requester, sequence}, receipt, nil)
+		s.drones[mesh.DroneID(0)].worker.tombstones.addTombstone(ID{requester, sequence}, receipt, false, nil)
 	}
 	for sequence := range uint64(addedCount) {
 		kept, err := s.drones[mesh.DroneID(0)].worker.tombstones.findReceipt(ID{requester, sequence})

@@ -12,7 +12,7 @@ import (
 )
 
 // A handheld cannot tell its own disk from an older image of it, on which a job that has an outcome is open again.
-// So after every start it asks the drones, and silence never gives a job that a drone may have any outcome but Unknown.
+// So after every start it asks the drones, and silence never ends an accepted job, and gives a pending one no outcome but Unknown.
 // It asks in rounds, recoveryInterval apart. A pause does not advance a count, unlike a timer.
 const (
 	recoveryInterval = 100 * time.Millisecond
@@ -122,7 +122,7 @@ func (r *Requester) advanceRecovery(now time.Duration) {
 // tryEndRecovery applies the answers that job has had, none of which was its tombstone, and reports whether they suffice.
 func (r *Requester) tryEndRecovery(job *openJob, now time.Duration) bool {
 	rounds := &r.rounds
-	isOnNoDrone := job.State == Pending && !slices.ContainsFunc(job.involvedDrones, func(drone mesh.NodeID) bool { return !slices.Contains(job.denyingDrones, drone) })
+	isOnNoDrone := job.State == Pending && r.areDronesWithoutJob(job, job.involvedDrones...)
 	isHeld := len(job.answeredDrones) > 0 && rounds.count > job.answeredRound+1 // the answers of other drones may follow
 	hasAskedAll := rounds.uninterruptedCount >= minRecoveryRounds
 	isSilent := hasAskedAll && len(job.sources) == 0 && rounds.coveredCount-job.announcedRound >= maxSilentRounds
@@ -144,13 +144,20 @@ func (r *Requester) tryEndRecovery(job *openJob, now time.Duration) bool {
 		r.resumeJob(job, now)
 	case job.input != nil && (isSilent || job.State == Pending && hasAskedAll && rounds.coveredCount >= requeueRounds):
 		r.resumeJob(job, now) // the drones decide it, and one with its tombstone refuses the start
-	case isSilent && (job.State == Pending || job.AllowLate || job.published.IsOverdue): // any other job may still get its result in time
+	case isSilent && job.State == Accepted && !job.AllowLate && r.isRevoked(job.Drones[0]) && r.isRevoked(job.Drones[1]):
+		r.resumeJob(job, now) // it fails at its deadline, unless custody has moved it to other drones
+	case isSilent && (job.State == Pending || r.areDronesWithoutJob(job, job.Drones[:]...) && (job.AllowLate || now >= job.latestSubmissionAt+job.Deadline)):
 		r.endAsUnknown(job, "the handheld has restarted without the job's input, and no drone in reach answers for the job")
 	default:
 		r.postponeRefusal(job)
 		return false
 	}
 	return true
+}
+
+// areDronesWithoutJob reports whether each of drones has denied job or is revoked. A silent one may be in another partition.
+func (r *Requester) areDronesWithoutJob(job *openJob, drones ...mesh.NodeID) bool {
+	return !slices.ContainsFunc(drones, func(drone mesh.NodeID) bool { return !slices.Contains(job.denyingDrones, drone) && !r.isRevoked(drone) })
 }
 
 func (r *Requester) endAsUnknown(job *openJob, detail string) {
@@ -248,7 +255,7 @@ func (r *Requester) resumeJob(job *openJob, now time.Duration) {
 	job.IsRecovering, job.published.IsRecovering = false, false
 	job.mayKindExist, job.kindDoubtedAt = true, now
 	job.phase, job.timerAt = phaseWaiting, now+r.getQueryTimeout(job)
-	if len(job.answeredDrones) == 0 {
+	if len(job.answeredDrones) == 0 && job.input != nil {
 		job.phase, job.timerAt, job.roundCount = phaseBackoff, now, 1 // a placement then returns its retry token
 	}
 	// An early end leaves the rest of the rounds to the drones, which may have a result on its way.

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// recentDuration is how long after its receipt a result can be repeated, and is doubted if its drone proves faulty.
+	// recentDuration is how long after its receipt a result can be repeated, and is doubted at once if its drone proves faulty.
 	// It is twice the time in which a fault in one scan of ten must be found.
 	recentDuration = time.Minute
 	maxRecentScans = 2048
@@ -96,6 +96,9 @@ type repeatTable struct {
 	isRepeatIdle   bool // repeat has IdleRank
 	// droppedCount counts the dropped repeats of empty results that no repeat has made up for.
 	droppedCount int
+	// hasSuspectResult reports that a waiting scan is that of an excluded drone. It is computed again at suspectCheckAt.
+	hasSuspectResult bool
+	suspectCheckAt   time.Duration
 }
 
 // handleCheckError acts on the error of an execution that is not a job's own. It may be nil.
@@ -197,12 +200,16 @@ func (v *verifier) compareOutputs(scan *recentScan) {
 	}
 }
 
-// getPriority ranks the results of an excluded drone first, and then those that found nobody, because a miss costs the most.
-func (v *verifier) getPriority(scan *recentScan) (priority int) {
-	if slices.ContainsFunc(scan.partners, func(drone mesh.NodeID) bool {
+func (v *verifier) hasExcludedPartner(scan *recentScan) bool {
+	return slices.ContainsFunc(scan.partners, func(drone mesh.NodeID) bool {
 		status, _ := v.getKindStatus(drone, scan.kind)
 		return status.isExcluded
-	}) {
+	})
+}
+
+// getPriority ranks the results of an excluded drone first, and then those that found nobody, because a miss costs the most.
+func (v *verifier) getPriority(scan *recentScan) (priority int) {
+	if v.hasExcludedPartner(scan) {
 		priority += 2
 	}
 	if scan.committed.IsEmpty {
@@ -240,7 +247,7 @@ func (v *verifier) trimWaiting() {
 	}
 }
 
-// advanceRepeats gives the processor to one repeat while no job has an open execution, or too many were dropped.
+// advanceRepeats gives the processor to one repeat while no job has an open execution, or too many were dropped, or an excluded drone's result waits.
 // Repeats are in no estimate and no load.
 // An excluded drone still stores inputs as a standby, so it has its neighbors do its repeats.
 func (v *verifier) advanceRepeats(now time.Duration) {
@@ -250,7 +257,10 @@ func (v *verifier) advanceRepeats(now time.Duration) {
 		}
 		v.recentScans.Delete(id)
 	}
-	isRequired := v.droppedCount >= maxDroppedRepeats
+	if now >= v.suspectCheckAt {
+		v.hasSuspectResult, v.suspectCheckAt = !v.isExcluded && slices.ContainsFunc(v.waiting, v.hasExcludedPartner), now+time.Second
+	}
+	isRequired := v.droppedCount >= maxDroppedRepeats || v.hasSuspectResult
 	if isRequired && v.isRepeatIdle {
 		v.requeueRepeat()
 	}
@@ -261,12 +271,15 @@ func (v *verifier) advanceRepeats(now time.Duration) {
 		scan := v.takeWaiting(true)
 		scan.own = ownOutputs{}
 		if isRequired {
-			v.droppedCount -= maxDroppedRepeats
+			v.droppedCount = max(0, v.droppedCount-maxDroppedRepeats)
 		}
 		v.disputes.Set(scan.id, &dispute{recentScan: scan, isRequired: isRequired})
 	case isRequired:
 		v.countEvent("job_repeats_required")
-		v.droppedCount -= maxDroppedRepeats
+		v.droppedCount = max(0, v.droppedCount-maxDroppedRepeats)
+		if v.hasSuspectResult {
+			v.suspectCheckAt = now
+		}
 		v.startRepeat(v.takeWaiting(true), v.getCheckRank())
 	default:
 		v.startRepeat(v.takeWaiting(true), IdleRank)

@@ -38,6 +38,7 @@ type RequesterConfig struct {
 	Transfers   *transfer.Manager
 	Store       store.Store
 	Tuning      Tuning
+	IsRevoked   func(mesh.NodeID) bool
 }
 
 // Requester submits a handheld's jobs, places them and keeps their outcomes in its ledger.
@@ -46,6 +47,7 @@ type Requester struct {
 	flooder     RequesterNetwork
 	rounds      recoveryProgress
 	tuning      Tuning
+	isRevoked   func(mesh.NodeID) bool
 	submissions submissionMeter
 	isUploading bool // some job polls its upload
 
@@ -74,7 +76,7 @@ type progress struct {
 
 // NewRequester recovers the ledger and registers a Requester with the network.
 func NewRequester(config RequesterConfig) *Requester {
-	r := &Requester{flooder: config.Network, tuning: config.Tuning}
+	r := &Requester{flooder: config.Network, tuning: config.Tuning, isRevoked: config.IsRevoked}
 	r.ledger = ledger{port: port{environment: config.Environment, network: config.Network, transfers: config.Transfers}, store: config.Store, openByKey: map[string]*openJob{}}
 	config.Network.Handle(mesh.ProtocolJob, r.handleDatagram)
 	r.recoverLedger()
@@ -106,7 +108,7 @@ func (r *Requester) Submit(request Request) (Status, error) {
 	}
 	r.lastPosition++
 	now := r.getNow()
-	job := &openJob{record: record{position: r.lastPosition, digest: digest, work: request.Work}, submittedAt: now - request.Age, input: request.Input}
+	job := &openJob{record: record{position: r.lastPosition, digest: digest, work: request.Work}, submittedAt: now - request.Age, latestSubmissionAt: now - request.Age, input: request.Input}
 	job.work.Bytes = cmp.Or(job.work.Bytes, len(request.Input))
 	job.Status = Status{
 		ID: ID{r.environment.Self, job.position}, IdempotencyKey: request.IdempotencyKey, Kind: request.Kind, Annotation: request.Annotation,
@@ -144,12 +146,25 @@ func (r *Requester) checkCapacity(request *Request) error {
 		storeBytes += len(request.Input)
 	}
 	switch {
-	case r.open.Len() >= MaxOpenJobs || inputBytes > maxOpenInputBytes:
+	case request.Local == nil && (r.open.Len() >= MaxOpenJobs || inputBytes > maxOpenInputBytes): // a local job has its outcome
 		return ErrTooManyJobs
 	case r.store.GetFreeBytes() < int64(storeBytes):
 		return fmt.Errorf("job ledger: %w", store.ErrFull)
 	}
 	return nil
+}
+
+// CompleteLocally commits local as the outcome of the open job id, unless that may have another: it is decided, may be
+// refused, or is recovering. The receipts release any copies on the drones.
+func (r *Requester) CompleteLocally(id ID, local LocalExecution) {
+	job := r.open.Get(id)
+	if job == nil || job.State.IsFinal() || job.Ticket != nil || job.phase == phaseRecovering {
+		return
+	}
+	now := r.getNow()
+	job.Placement = Placement{Holder: r.environment.Self.ID}
+	job.Timing.ResultReceived, job.Timing.Queued, job.Timing.Executed = now-job.submittedAt, local.Queued, local.Executed
+	r.writeOutcome(job, local.getOutcome(), job.isLate(now))
 }
 
 // Tick advances the open jobs.
@@ -211,7 +226,7 @@ func (r *Requester) enforceDeadlines(job *openJob, now time.Duration) bool {
 		job.published.Late = job.Late
 	case job.Ticket != nil:
 		r.decideAdmission(job, now)
-	case r.isDue(job.submittedAt+job.Deadline-r.getPublicationDelay(job), now) && !r.isOutcomeExpected(job, now):
+	case r.isDue(job.latestSubmissionAt+job.Deadline-r.getPublicationDelay(job), now) && !r.isOutcomeExpected(job, now):
 		r.failJob(job, ReasonDeadline)
 	}
 	return job.State.IsFinal()

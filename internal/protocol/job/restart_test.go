@@ -10,6 +10,7 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
+	"github.com/vuhara/swarmnet/internal/testbed/simulator/virtual"
 )
 
 // limitDownlink makes the datagrams to the handheld share one queue, and returns the count of their bytes.
@@ -194,17 +195,28 @@ func TestRollbackWaitsForTombstonesBehindAnOutage(t *testing.T) {
 	}
 }
 
-func TestOverdueJobIsUnknownIfNoDroneEverAnswers(t *testing.T) {
-	s := newTestSwarm(t, 3)
-	id := s.submitJob(newRequest())
-	for _, drone := range s.waitUntilAccepted(id).Drones {
-		s.drones[drone].Crash()
+func TestOverdueJobOfSilentDronesEndsOnlyOnceTheyAreRevokedOrDenyIt(t *testing.T) {
+	for _, expected := range []State{Failed, Unknown} {
+		s := newTestSwarm(t, 3)
+		id := s.submitJob(newRequest())
+		drones := s.waitUntilAccepted(id).Drones
+		for _, drone := range drones {
+			s.drones[drone].Crash()
+		}
+		s.restartHandheldLater()
+		require.True(t, s.RunUntil(2*time.Second, func() bool { return s.getStatus(id).IsOverdue }))
+		for _, drone := range drones {
+			s.Run(2 * time.Minute)
+			require.Equal(t, Accepted, s.getStatus(id).State)
+			if expected == Failed {
+				s.revokedDrones = append(s.revokedDrones, drone)
+			} else {
+				s.drones[drone].Disk = virtual.NewDisk()
+				s.startDrone(s.drones[drone].Restart())
+			}
+		}
+		require.Equal(t, expected, s.waitForState(id, 2*time.Second, State.IsFinal).State)
 	}
-	s.restartHandheldLater()
-	require.True(t, s.RunUntil(2*time.Second, func() bool { return s.getStatus(id).IsOverdue }))
-	s.Run(59 * time.Second)
-	require.Equal(t, Accepted, s.getStatus(id).State)
-	require.Equal(t, Unknown, s.waitForState(id, 2*time.Second, State.IsFinal).State)
 }
 
 func TestJobThatCanStillSucceedOutlastsSilentDronesAfterARestart(t *testing.T) {

@@ -58,15 +58,19 @@ func (r *Requester) superviseDrones(job *openJob, now time.Duration) {
 		r.abandonAttempt(job, now)
 		return
 	}
+	if job.AllowLate && job.input == nil && !slices.ContainsFunc(job.involvedDrones, func(drone mesh.NodeID) bool { return !r.isRevoked(drone) }) {
+		r.endAsUnknown(job, "the handheld's disk has lost the job's input, and the drones that had it are revoked")
+		return
+	}
 	if budget := r.getJobBudget(job); !budget.TryRetry(mesh.ClassUrgent) {
 		job.timerAt = now + budget.GetRetryDelay(mesh.ClassUrgent)
 		return
 	}
-	drones := job.involvedDrones
-	if r.transfers.IsShared(job.ingress) && job.missedQueries+job.missedHolderQueries == 0 && job.token.drone != 0 {
+	drones := slices.DeleteFunc(slices.Clone(job.involvedDrones), r.isRevoked) // no query can be sent to those
+	if r.transfers.IsShared(job.ingress) && job.missedQueries+job.missedHolderQueries == 0 && job.token.drone != 0 && !r.isRevoked(job.token.drone) {
 		drones = []mesh.NodeID{job.token.drone} // each other drone costs relayed frames, and matters only if this one is silent
 	}
-	if r.sendQueries(job, drones) || len(job.involvedDrones) == 0 {
+	if r.sendQueries(job, drones) || len(drones) == 0 {
 		job.missedQueries++
 		job.missedHolderQueries++
 	}

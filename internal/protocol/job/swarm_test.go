@@ -25,16 +25,17 @@ type testDrone struct {
 // testSwarm is one handheld and some drones, all linked to each other.
 type testSwarm struct {
 	*harness.World
-	t          testing.TB
-	drones     map[mesh.NodeID]*testDrone
-	handheld   *harness.Node
-	requester  *Requester
-	observed   []Status
-	tuning     Tuning
-	revoked    mesh.NodeID
-	onStart    func(*harness.Node) // is called when a drone starts an execution
-	merge      MergeFunc
-	wrapRunner func(*digestRunner) Runner
+	t             testing.TB
+	drones        map[mesh.NodeID]*testDrone
+	handheld      *harness.Node
+	requester     *Requester
+	observed      []Status
+	tuning        Tuning
+	revoked       mesh.NodeID
+	revokedDrones []mesh.NodeID
+	onStart       func(*harness.Node) // is called when a drone starts an execution
+	merge         MergeFunc
+	wrapRunner    func(*digestRunner) Runner
 }
 
 func newTestSwarm(t testing.TB, droneCount int) *testSwarm {
@@ -75,11 +76,19 @@ func (n floodingNetwork) FloodDrones(protocol mesh.Protocol, class mesh.Class, p
 	return true
 }
 
+// Send refuses a revoked destination, as the router does.
+func (n floodingNetwork) Send(destination mesh.NodeID, protocol mesh.Protocol, class mesh.Class, payload []byte) bool {
+	return !slices.Contains(n.swarm.revokedDrones, destination) && n.Network.Send(destination, protocol, class, payload)
+}
+
 func (floodingNetwork) IsSearching() bool { return false }
 
 func (s *testSwarm) startHandheld(node *harness.Node) {
 	transfers := transfer.NewManager(node.Environment, node.Network)
-	requester := NewRequester(RequesterConfig{Environment: node.Environment, Network: floodingNetwork{node.Network, s}, Transfers: transfers, Store: node.Store})
+	requester := NewRequester(RequesterConfig{
+		Environment: node.Environment, Network: floodingNetwork{node.Network, s}, Transfers: transfers, Store: node.Store,
+		IsRevoked: func(id mesh.NodeID) bool { return slices.Contains(s.revokedDrones, id) },
+	})
 	requester.Observe(func(status Status) { s.observed = append(s.observed, status) })
 	node.OnTick = func() { requester.Tick(); transfers.Tick() }
 	s.handheld, s.requester = node, requester

@@ -3,6 +3,7 @@ package job
 import (
 	"bytes"
 	"errors"
+	"strings"
 
 	"github.com/vuhara/swarmnet/internal/store"
 )
@@ -11,6 +12,8 @@ const (
 	tombstonePrefix = "job-tombstone/" // the receipt, by job ID
 	// tombstoneOrderPrefix precedes the bytes charged for all tombstones up to this one. The value is its key.
 	tombstoneOrderPrefix = "job-tombstone-order/"
+	// contributionMark precedes that value if this drone has computed a part of the job's result; see doubtSweep.
+	contributionMark = "+"
 	// maxTombstoneBytes holds about a day of a drone's jobs at the peak load.
 	maxTombstoneBytes      = 256 << 20
 	tombstoneOverheadBytes = 128
@@ -51,11 +54,16 @@ func (s *tombstones) allocateTombstone(key string, receipt []byte) []store.Opera
 }
 
 // addTombstone stores receipt, and passes done to the store. It starts no sync of its own.
-func (s *tombstones) addTombstone(id ID, receipt []byte, done func(error)) {
+func (s *tombstones) addTombstone(id ID, receipt []byte, hasContributed bool, done func(error)) {
 	if !s.loadBounds() {
 		return // the partner has one too
 	}
-	s.store.Write(done, s.allocateTombstone(id.getKey(tombstonePrefix), bytes.Clone(receipt))...)
+	key := id.getKey(tombstonePrefix)
+	operations := s.allocateTombstone(key, bytes.Clone(receipt))
+	if hasContributed {
+		operations[1].Value = []byte(contributionMark + key)
+	}
+	s.store.Write(done, operations...)
 	const evictionCount = 64 // a batch keeps most additions from reading the disk
 	usedBytes := s.end - s.start
 	if usedBytes <= s.capacityBytes && (usedBytes <= s.capacityBytes/256 || s.store.GetUnusedBytes() >= minFreeBytes) {
@@ -69,7 +77,7 @@ func (s *tombstones) addTombstone(id ID, receipt []byte, done func(error)) {
 		s.start = parseOrderedKey(stored.Key)
 		deletions = append(deletions, store.Operation{Key: stored.Key, Delete: true, Archive: true})
 		if err == nil {
-			deletions = append(deletions, store.Operation{Key: string(stored.Value), Delete: true, Archive: true})
+			deletions = append(deletions, store.Operation{Key: strings.TrimPrefix(string(stored.Value), contributionMark), Delete: true, Archive: true})
 		}
 	}
 	if len(deletions) > 0 {

@@ -382,3 +382,48 @@ func TestFaultThatTheKnownImageMissesIsFoundOnSaturatedDrones(t *testing.T) {
 	require.True(t, s.saturateDrones(30*time.Second, func() bool { return len(s.listExcluded()) > 0 }))
 	assert.Equal(t, []mesh.NodeID{faulty}, s.listExcluded())
 }
+
+func TestExcludedDroneDoubtsAllItsResultsAlsoAcrossRestarts(t *testing.T) {
+	s, faulty := newEmptyResultSwarm(t), mesh.DroneID(1)
+	s.saturateDrones(15*time.Second, func() bool { return false })
+	s.Run(2 * recentDuration)
+	restartDrone := func() {
+		s.startDrone(s.drones[faulty].Restart())
+		s.ConnectAll()
+	}
+	restartDrone()
+	s.drones[faulty].worker.scheduler.verifier.excludeSelf("test")
+	s.Run(3 * sweepInterval / 2)
+	restartDrone()
+	s.Run(time.Minute)
+	ownCount := 0
+	for _, status := range s.observed {
+		if isOwn := status.Placement.Holder == faulty; status.State == Succeeded && isOwn {
+			ownCount++
+			require.Equal(t, Doubted, s.corrections[status.ID].State, status.ID)
+		} else if status.State == Succeeded && !slices.Contains(status.Drones[:], faulty) {
+			require.NotContains(t, s.corrections, status.ID)
+		}
+	}
+	require.Greater(t, ownCount, sweepBatchLength)
+}
+
+func TestSaturatedDronesRepeatTheWaitingResultsOfAnExcludedDrone(t *testing.T) {
+	s, faulty := newEmptyResultSwarm(t), mesh.DroneID(1)
+	s.saturateDrones(20*time.Second, func() bool { return false })
+	var suspects []*recentScan
+	for _, drone := range s.drones {
+		for _, scan := range drone.worker.scheduler.verifier.waiting {
+			if slices.Contains(scan.partners, faulty) {
+				suspects = append(suspects, scan)
+			}
+		}
+	}
+	require.Greater(t, len(suspects), 10)
+	s.drones[faulty].worker.scheduler.verifier.excludeSelf("test")
+	s.saturateDrones(time.Minute, func() bool {
+		return !slices.ContainsFunc(suspects, func(scan *recentScan) bool { return scan.input != nil })
+	})
+	repeated := slices.DeleteFunc(slices.Clone(suspects), func(scan *recentScan) bool { return scan.own.whole == nil })
+	require.GreaterOrEqual(t, len(repeated), len(suspects)*3/4)
+}

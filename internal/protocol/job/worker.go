@@ -264,13 +264,16 @@ func (w *Worker) removeTask(t *task, receipt []byte) {
 	w.scheduler.crashes.forgetTask(t)
 	w.dequeueTask(t)
 	w.tasks.Delete(t.id)
+	hasContributed := false
 	if v := w.scheduler.verifier; v != nil {
 		v.handleRemoval(t, receipt)
+		scan := v.recentScans.Get(t.id)
+		hasContributed = scan != nil && scan.hasContributed
 	}
 	if len(receipt) > 0 {
 		w.attributeFailure(t, receipt)
 		id := t.copy.ID // the callback must not keep the input in memory
-		w.tombstones.addTombstone(t.id, receipt, func(err error) {
+		w.tombstones.addTombstone(t.id, receipt, hasContributed, func(err error) {
 			if err == nil {
 				w.environment.Record(audit.Event{Kind: audit.Tombstoned, Item: id})
 			}

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -214,4 +215,29 @@ func TestFaultyHandheldCommitsNoResultAndLeavesItsScansToTheSwarm(t *testing.T) 
 			require.Contains(t, status.Faults["processor"], "computes wrong results")
 		})
 	}
+}
+
+func TestHandheldScansAJobThatTheSwarmDoesNotAdvance(t *testing.T) {
+	var isLinkListed atomic.Bool
+	swarm := startScanningSwarm(t, inprocess.Options{Adapt: func(member *service.Member) { member.Links = staleLinks{member.Links, &isLinkListed} }})
+	swarm.SetCoverage(inprocess.Alpha1, false)
+	isLinkListed.Store(true)
+	jobs := submitAsJSON(t, 0, "--allow-late", "--parallel=6", writeImages(t, sampledata.PersonImage, 6))
+	require.Len(t, jobs, 6)
+	for _, job := range jobs {
+		require.Equal(t, []any{client.FindingPeople, true, true}, []any{job.Finding, job.IsLocal, job.Report != nil})
+	}
+}
+
+// staleLinks shows the service a drone that takes no job, as one without a neighbor does.
+type staleLinks struct {
+	service.Links
+	isListed *atomic.Bool
+}
+
+func (l staleLinks) GetDroneLinks() []mesh.Link {
+	if l.isListed.Load() {
+		return []mesh.Link{{Peer: mesh.Peer{ID: mesh.DroneID(0)}}}
+	}
+	return l.Links.GetDroneLinks()
 }

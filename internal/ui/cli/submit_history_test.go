@@ -101,10 +101,10 @@ func (h *submitHistory) requireOneReportForEachImage() {
 	require.ElementsMatch(h.t, h.imageNames, names)
 }
 
-// runSubmitHistory runs one command for each kind of disturbance, in a random order, and then an undisturbed one.
+// runSubmitHistory runs one command for each kind of disturbance, in a random order, between two undisturbed ones.
 func runSubmitHistory(t *testing.T, seed uint64, isWatch bool) {
 	random, h := rand.New(rand.NewPCG(seed, 0)), newSubmitHistory(t)
-	for _, disturbance := range random.Perm(6) {
+	for _, disturbance := range append([]int{5}, random.Perm(5)...) {
 		var flags []string
 		switch disturbance {
 		case 0:
@@ -114,6 +114,8 @@ func runSubmitHistory(t *testing.T, seed uint64, isWatch bool) {
 		case 2:
 			flags = []string{"--scan-on=handheld"} // the handheld has no core for that
 		case 3:
+			h.swarm.Restart()
+		case 4: // the backup lacks only this command's image
 			h.swarm.RestartAfter(func(directory string) error {
 				require.NoError(t, os.RemoveAll(h.backup))
 				return os.CopyFS(h.backup, os.DirFS(directory))
@@ -137,6 +139,7 @@ func runSubmitHistory(t *testing.T, seed uint64, isWatch bool) {
 			h.restoreBackup()
 		}
 	}
+	h.addImage()
 	awaitExit := h.startCommand(isWatch)
 	h.requireOneReportForEachImage()
 	require.NoError(t, awaitExit())

@@ -32,7 +32,7 @@ let uploadAwaitingFile = null;
 
 /** No result reads as an all-clear, because the detector can miss a person. @param {Job} job @returns {Label} */
 function describeJob({ state: jobState, finding, result }) {
-  const count = result?.detections?.filter(({ repeat }) => !repeat).length ?? 0;
+  const count = finding && result ? result.detections.filter((detection) => !detection?.repeat).length : 0;
   return {
     people: { style: "found", text: formatCount(count, "possible survivor") },
     nobody: { style: "stored", text: "Scanned: no person detected" },

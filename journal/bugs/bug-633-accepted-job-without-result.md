@@ -1,0 +1,38 @@
+# 633: An accepted job never got its result
+
+Found by independent tests of access, of recorded histories and of scans, by a design review (the clock), and by the Wi-Fi trials (the circulating copy).
+
+Invariant: an accepted job ends with its result or an explicit failure. Neither silence nor a wall clock decides it, and `unknown` needs a lost disk.
+
+| It showed as | Cause | Fix |
+|---|---|---|
+| A job whose drones were revoked stayed `accepted` | Only a query that was sent counted as missed, and the router sends none to a revoked drone | The requester asks only drones that are not revoked, and counts a miss if none is left. In a recovery, a revoked drone counts like one that denies the job |
+| A restart in another partition ended a job as `unknown` | 60 s of silence from any drones counted as a loss | An accepted job waits, `overdue`, until its own two drones answer or are revoked |
+| A clock correction and a restart failed a job 2 s into 10 min | Its age came from the wall clock | A recovered job fails only by a lower bound of its age: that at its acceptance, plus the time since the start |
+| A video stalled beside one drone | Frames with `allow_late` are never refused, so they never returned to an idle core | The handheld scans an `any` job that is pending for 2 s or has lost coverage, and commits the first result. The label is stored, so that outlasts a restart |
+| 256 waiting jobs blocked local scans | The limit of open jobs applied to a job that has its outcome | It no longer does |
+| The copy of a restored requester's job circulated | A release with an empty receipt overtook an offer, and was not remembered | A drone refuses offers of that item for 10 s |
+
+## Options
+
+- Failing a job after the 60 s of silence would also avoid `unknown`, but contradicts the first outcome if the disk is an older image.
+- Closing the swarm's window on `no_standby` alone would strand the two frames that find that out, and does nothing when coverage ends.
+- Remembering an empty receipt like any other was the first design of custody, and dropped the copies of a job that a later disk knew again. A refusal with a lifetime only delays those.
+
+## Cost
+
+After a restart, a job whose drones have no result can fail up to one deadline later than before. It shows `overdue` meanwhile. A job whose two drones are both lost for good stays open until
+they are revoked. A job that the handheld takes back may be scanned twice.
+
+## Tests
+
+`TestAcceptedJobEndsDespiteRevocationsClockStepsAndPartitions` (seeded), `TestClockStepAtARestartFailsNoJobThatIsInTime`, `TestLocalOutcomeNeedsNoRoomAndEndsAWaitingJob`,
+`TestHandheldScansAJobThatTheSwarmDoesNotAdvance`, `TestOfferThatAnEmptyReceiptHasOvertakenLeavesNoCopy`.
+`TestOverdueJobOfSilentDronesEndsOnlyOnceTheyAreRevokedOrDenyIt` replaces `TestOverdueJobIsUnknownIfNoDroneEverAnswers`, which required the bug.
+
+## Open
+
+- After a forward step of the clock and a restart, a job that is in time reads `overdue`, and its result `late`. No report of a drone carries the remaining time.
+- A job that was still pending at a restart ends as `unknown` if a drone that may have it stays silent for 60 s.
+- A job that was open at a restart is not taken back without coverage, because its disk may be an older image.
+- The revocations are in the protocol's seeded test, and not yet in `swarmnet simulate`.
