@@ -35,7 +35,8 @@ At its next start the node unpairs its phones. A job that was open in the backup
 		if *isJSON {
 			return json.NewEncoder(command.OutOrStdout()).Encode(result)
 		}
-		_, err = fmt.Fprintf(command.OutOrStdout(), "Restored %s to %s. Start the node, and pair its phones again if it had any.\n",
+		_, err = fmt.Fprintf(command.OutOrStdout(), "Restored %s to %s. Start the node, and pair each of its phones again with --same-person.\n"+
+			"Only that device can use all of it. A handheld that replaces it takes only the incidents, sectors and tasks, and gets a new token.\n",
 			cli.DescribeBackup(result.Summary, result.StoreNames), arguments[1])
 		return err
 	}

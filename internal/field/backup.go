@@ -3,11 +3,8 @@ package field
 import (
 	"cmp"
 	"context"
-	"errors"
 	"io"
-	"io/fs"
 	"net/http"
-	"os"
 	"path/filepath"
 	"sync"
 	"time"
@@ -31,12 +28,21 @@ type backupSource struct {
 	running sync.Mutex
 }
 
+func (p *process) getStoreName(id mesh.NodeID) string {
+	return p.keyring.GetRoster().GetFingerprint() + "-" + id.String()
+}
+
 // openStore opens the store of the device id, and adds it to the backups. The stores of other missions and identities are left untouched.
 func (p *process) openStore(config Config, id mesh.NodeID) (*store.Engine, error) {
-	name := p.keyring.GetRoster().GetFingerprint() + "-" + id.String()
-	engine, err := p.loop.OpenStore(filepath.Join(config.DataDirectory, name), config.getStoreBytes(), p.logger)
+	name := p.getStoreName(id)
+	directory := filepath.Join(config.DataDirectory, name)
+	if err := detectOlderCopy(directory); err != nil {
+		return nil, err
+	}
+	engine, err := p.loop.OpenStore(directory, config.getStoreBytes(), p.logger)
 	if err == nil {
 		p.closers = append(p.closers, engine.Close)
+		p.markRun(directory)
 		p.backups.process, p.backups.config = p, config
 		p.backups.names, p.backups.engines = append(p.backups.names, name), append(p.backups.engines, engine)
 	}
@@ -71,11 +77,12 @@ func (s *backupSource) ServeHTTP(writer http.ResponseWriter, request *http.Reque
 // never ahead of the stores.
 func (s *backupSource) writeBackup(ctx context.Context, output io.Writer) error {
 	header := backup.Header{StoreNames: s.names, CreatedAt: time.Now().UTC()}
-	missionDirectory, _ := os.Stat(s.config.MissionDirectory) // its keys stay out of a backup
-	listed, err := listFiles(s.config.DataDirectory, func(path string, info fs.FileInfo) bool {
-		return storeDirectoryPattern.MatchString(path) || os.SameFile(info, missionDirectory)
-	})
-	header.EstimatedBytes = sumFileBytes(listed)
+	files, err := listBackupFiles(s.config.DataDirectory, s.config.MissionDirectory)
+	if err != nil {
+		return backup.NewWriter(output, header).Finish(err)
+	}
+	defer func() { _ = files.root.Close() }() // nothing was written
+	header.EstimatedBytes = sumFileBytes(files.listed)
 	var storeBytes int64
 	if callErr := s.process.loop.Call(ctx, func() {
 		for _, engine := range s.engines {
@@ -86,16 +93,10 @@ func (s *backupSource) writeBackup(ctx context.Context, output io.Writer) error 
 	}
 	header.EstimatedBytes += storeBytes
 	stream := backup.NewWriter(output, header)
-	for index := 0; index < len(listed) && err == nil; index++ {
-		// A file may have been deleted since, and one that grows must not prolong the backup.
-		if err = listed[index].readContent(s.config.DataDirectory, stream.WriteFile); errors.Is(err, fs.ErrNotExist) {
-			err = nil
-		}
-	}
-	if err == nil {
+	if err = files.writeFiles(stream); err == nil {
 		err = s.writeStores(ctx, stream)
 	}
-	return stream.Finish(err)
+	return stream.Finish(err, files.skipped...)
 }
 
 func (s *backupSource) writeStores(ctx context.Context, stream *backup.Writer) (err error) {

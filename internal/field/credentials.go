@@ -16,6 +16,7 @@ import (
 	"syscall"
 
 	"github.com/vuhara/swarmnet/internal/base/secretfile"
+	"github.com/vuhara/swarmnet/internal/identity"
 	"github.com/vuhara/swarmnet/internal/node/host"
 	"github.com/vuhara/swarmnet/internal/store/files"
 	"github.com/vuhara/swarmnet/internal/ui/tak"
@@ -24,8 +25,10 @@ import (
 // credentialMissionFile holds the fingerprint of the mission whose clients have the data directory's credentials.
 const credentialMissionFile = "credentials.mission"
 
-// storeDirectoryPattern matches the name of a device's store, and captures its mission's fingerprint.
-var storeDirectoryPattern = regexp.MustCompile(`^([0-9a-f]+)-[dh][0-9]+$`)
+const httpsAuthorityFile = "https-authority.pem"
+
+// storeDirectoryPattern matches the name of a device's or a camera's store, and captures its mission's fingerprint.
+var storeDirectoryPattern = regexp.MustCompile(`^([0-9a-f]+)-(?:h[0-9]+|d[0-9]+(?:cam)?)$`)
 
 var markerPattern = regexp.MustCompile(`^[0-9a-f]{16}\n$`)
 
@@ -49,14 +52,8 @@ func resetForeignCredentials(dataDirectory, fingerprint string, logger *slog.Log
 		missions = listStoredMissions(entries)
 	}
 	if len(missions) > 0 && !slices.Contains(missions, fingerprint) {
-		for _, entry := range entries {
-			if entry.Name() != defaultTokenFile && !tak.IsCredentialFile(entry.Name()) {
-				continue
-			}
-			if err := os.Remove(filepath.Join(dataDirectory, entry.Name())); err != nil {
-				return fmt.Errorf("delete a credential of mission %s: %w", missions[0], err)
-			}
-			logger.Info("deleted a credential of another mission", "file", entry.Name())
+		if err := deleteCredentials(dataDirectory, "mission", logger); err != nil {
+			return err
 		}
 		return secretfile.Write(markerPath, []byte(fingerprint+"\n"))
 	}
@@ -65,6 +62,24 @@ func resetForeignCredentials(dataDirectory, fingerprint string, logger *slog.Log
 		logger.Warn("cannot record the mission of the credentials", "error", err.Error())
 	}
 	return nil
+}
+
+// deleteCredentials deletes the owner's default token, the TAK credentials and the files furtherNames, which belong to another owner.
+func deleteCredentials(dataDirectory, owner string, logger *slog.Logger, furtherNames ...string) error {
+	entries, err := os.ReadDir(dataDirectory)
+	for _, entry := range entries {
+		if entry.Name() != defaultTokenFile && !tak.IsCredentialFile(entry.Name()) && !slices.Contains(furtherNames, entry.Name()) {
+			continue
+		}
+		if err := os.Remove(filepath.Join(dataDirectory, entry.Name())); err != nil {
+			return fmt.Errorf("delete a credential of another %s: %w", owner, err)
+		}
+		logger.Info("deleted a credential of another "+owner, "file", entry.Name())
+	}
+	if err != nil {
+		return err
+	}
+	return identity.SyncPath(dataDirectory)
 }
 
 func listStoredMissions(entries []fs.DirEntry) (fingerprints []string) {

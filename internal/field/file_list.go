@@ -18,7 +18,7 @@ type listedFile struct {
 }
 
 // listFiles returns the regular files below directory, except those within an excluded entry. It follows links.
-func listFiles(directory string, isExcluded func(path string, info fs.FileInfo) bool) (listed []listedFile, _ error) {
+func listFiles(directory string, isExcluded func(path string) bool) (listed []listedFile, _ error) {
 	for pending := []string{"."}; len(pending) > 0; pending = pending[1:] {
 		entries, err := os.ReadDir(filepath.Join(directory, pending[0]))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -30,7 +30,7 @@ func listFiles(directory string, isExcluded func(path string, info fs.FileInfo) 
 			case errors.Is(err, fs.ErrNotExist), path == lostAndFoundName:
 			case err != nil:
 				return nil, err
-			case isExcluded(path, info):
+			case isExcluded(path):
 			case info.IsDir():
 				pending = append(pending, path)
 			case info.Mode().IsRegular():

@@ -36,6 +36,7 @@ func assembleHandheld(p *process, config HandheldConfig) error {
 	if err != nil {
 		return err
 	}
+	p.useRestoredStores(config.DataDirectory, handhelds.GetHandhelds()[0])
 	server, err := serveAPI(p, config.API, config.DataDirectory, filepath.Join(config.MissionDirectory, tiles.DirectoryName), node, handhelds)
 	if err != nil || config.TAK.Address == "" {
 		return err
@@ -58,7 +59,7 @@ func serveAPI(p *process, config APIConfig, dataDirectory, mapDirectory string, 
 	}
 	server, err := api.Listen(api.Config{
 		Service: handhelds, Address: config.Address, Token: token, AllowedHosts: config.AllowedHosts,
-		AuthorityFile: filepath.Join(dataDirectory, "https-authority.pem"), AllowPlainHTTP: config.AllowPlainHTTP, Logger: p.logger,
+		AuthorityFile: filepath.Join(dataDirectory, httpsAuthorityFile), AllowPlainHTTP: config.AllowPlainHTTP, Logger: p.logger,
 		VideoPathPrefix: filepath.Join(dataDirectory, "videos-"+p.keyring.GetRoster().GetFingerprint()+"-"),
 		MapDirectory:    mapDirectory,
 	})

@@ -83,6 +83,11 @@ func (p *process) openResources(config Config, isDrone bool, logger *slog.Logger
 	if err := resetForeignCredentials(config.DataDirectory, p.keyring.GetRoster().GetFingerprint(), p.logger); err != nil {
 		return err
 	}
+	if p.hasForeignCredentials(config.DataDirectory) {
+		if err := deleteCredentials(config.DataDirectory, "device", p.logger, httpsAuthorityFile); err != nil {
+			return err
+		}
+	}
 	credentialFault, err := renameDamagedCredentials(config.DataDirectory)
 	if err != nil {
 		return err
@@ -91,6 +96,9 @@ func (p *process) openResources(config Config, isDrone bool, logger *slog.Logger
 	p.store, err = p.openStore(config, id)
 	if err != nil {
 		return err
+	}
+	if isDrone {
+		p.useRestoredStores(config.DataDirectory, nil)
 	}
 	p.startPolling("bulletins", bulletinPollInterval, func() error { return p.applyBulletinFiles(config.MissionDirectory) })
 	return p.openRadio(config.Radio, isDrone)

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/vuhara/swarmnet/internal/base/input"
@@ -24,6 +26,9 @@ import (
 // stagingName is the subdirectory of the data directory that holds a restore until it is complete. The data directory
 // itself may be a mount point, which no rename can replace.
 const stagingName = ".restore-in-progress"
+
+// movedNamesName lists the entries that a restore moves out of stagingName. Its removal completes the restore.
+const movedNamesName = ".restore-entries"
 
 // Restoration builds a data directory from a backup.
 type Restoration struct {
@@ -56,7 +61,10 @@ func (r Restoration) RestoreArchive(ctx context.Context, archive io.Reader) (res
 			func(path string, data []byte) error {
 				return appendToFile(filepath.Join(staging, path), bytes.NewReader(data))
 			})
-		return err
+		for _, file := range result.SkippedFiles {
+			err = cmp.Or(err, os.RemoveAll(filepath.Join(staging, file.Path)))
+		}
+		return cmp.Or(err, writeNames(filepath.Join(staging, restoredStoresName), result.StoreNames))
 	})
 	return result, err
 }
@@ -84,7 +92,9 @@ func (r Restoration) RestoreCopy(ctx context.Context, source string) (result Res
 	if len(result.StoreNames) == 0 {
 		return result, fmt.Errorf("%s is not a copy of a data directory: it has no subdirectory with a name such as 0123456789abcdef-h0", source)
 	}
-	listed, err := listFiles(source, func(path string, _ fs.FileInfo) bool { return path == stagingName })
+	listed, err := listFiles(source, func(path string) bool {
+		return path == stagingName || path == movedNamesName || path == restoredStoresName
+	})
 	if err != nil {
 		return result, err
 	}
@@ -101,13 +111,21 @@ func (r Restoration) RestoreCopy(ctx context.Context, source string) (result Res
 				result.FileCount++
 			}
 		}
-		return r.adoptStores(staging, &result)
+		return cmp.Or(r.adoptStores(staging, &result), writeNames(filepath.Join(staging, restoredStoresName), result.StoreNames))
 	})
 	return result, err
 }
 
 func (r Restoration) adoptStores(staging string, result *RestoreResult) error {
+	for _, name := range slices.Clone(result.StoreNames) {
+		if drone, isCamera := strings.CutSuffix(name, "cam"); isCamera && !slices.Contains(result.StoreNames, drone) {
+			result.StoreNames = append(result.StoreNames, drone) // the copy lacks it, which AdoptCopy reports
+		}
+	}
 	for _, name := range result.StoreNames {
+		if err := detectOlderCopy(filepath.Join(staging, name)); err != nil {
+			return err
+		}
 		config, err := openStoreConfig(filepath.Join(staging, name))
 		if err != nil {
 			return err
@@ -152,6 +170,9 @@ func (r Restoration) buildDirectory(ctx context.Context, fill func(staging strin
 		return err
 	}
 	defer func() { err = errors.Join(err, directory.Close()) }()
+	if err := removeMovedEntries(r.DataDirectory); err != nil {
+		return err
+	}
 	names, err := directory.List()
 	if err != nil {
 		return err
@@ -173,6 +194,9 @@ func (r Restoration) buildDirectory(ctx context.Context, fill func(staging strin
 		}
 	}
 	err = errors.Join(err, os.RemoveAll(staging), directory.Sync())
+	if err == nil {
+		err = errors.Join(os.Remove(filepath.Join(r.DataDirectory, movedNamesName)), directory.Sync())
+	}
 	if err != nil && errors.Is(statErr, fs.ErrNotExist) {
 		_ = os.Remove(r.DataDirectory) // an empty directory does no harm
 	}
@@ -195,18 +219,62 @@ func syncStaging(staging string) error {
 }
 
 func moveToParent(staging string) error {
+	parent := filepath.Dir(staging)
 	entries, err := os.ReadDir(staging)
-	for index := 0; index < len(entries) && err == nil; index++ {
-		name := entries[index].Name()
-		err = os.Rename(filepath.Join(staging, name), filepath.Join(filepath.Dir(staging), name))
+	var names []string
+	for _, entry := range entries {
+		names = append(names, entry.Name())
+	}
+	// The list is complete before it gets its name, and a kill leaves nothing outside staging until then.
+	if list := filepath.Join(staging, movedNamesName); err == nil {
+		if err = cmp.Or(writeNames(list, names), identity.SyncPath(list)); err == nil {
+			err = cmp.Or(os.Rename(list, filepath.Join(parent, movedNamesName)), identity.SyncPath(parent))
+		}
+	}
+	for index := 0; index < len(names) && err == nil; index++ {
+		err = os.Rename(filepath.Join(staging, names[index]), filepath.Join(parent, names[index]))
 	}
 	return err
 }
 
+func writeNames(path string, names []string) error {
+	encoded, _ := json.Marshal(names) // strings always encode
+	return os.WriteFile(path, encoded, 0o600)
+}
+
+// readNames is the inverse of writeNames. It omits a name that is no entry of a directory.
+func readNames(path string) (names []string, _ error) {
+	encoded, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(encoded, &names)
+	}
+	return slices.DeleteFunc(names, func(name string) bool { return name == "." || !filepath.IsLocal(name) || name != filepath.Base(name) }), err
+}
+
+// removeMovedEntries deletes what a killed restore has moved to dataDirectory. No node has started on that.
+func removeMovedEntries(dataDirectory string) error {
+	names, err := readNames(filepath.Join(dataDirectory, movedNamesName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err == nil {
+		err = os.MkdirAll(filepath.Join(dataDirectory, stagingName), 0o700) // no node starts on the empty directory either
+	}
+	for _, name := range names {
+		err = cmp.Or(err, os.RemoveAll(filepath.Join(dataDirectory, name)))
+	}
+	if err = cmp.Or(err, identity.SyncPath(dataDirectory)); err != nil {
+		return err
+	}
+	return os.Remove(filepath.Join(dataDirectory, movedNamesName))
+}
+
 // rejectPartialRestore keeps a node from starting with nothing, or with a part of its backup.
 func rejectPartialRestore(dataDirectory string) error {
-	if _, err := os.Lstat(filepath.Join(dataDirectory, stagingName)); err == nil {
-		return fmt.Errorf("a restore into %s is running or was interrupted: let it finish, or empty that directory and repeat it", dataDirectory)
+	for _, name := range []string{stagingName, movedNamesName} {
+		if _, err := os.Lstat(filepath.Join(dataDirectory, name)); err == nil {
+			return fmt.Errorf("a restore into %s is running or was interrupted: let it finish, or repeat it", dataDirectory)
+		}
 	}
 	return nil
 }

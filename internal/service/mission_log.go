@@ -136,6 +136,11 @@ func (l *MissionLog) ImportEvents(ctx context.Context, records []*event.Record) 
 	return l.handheld.runUntilDone(ctx, func(done func(error)) { l.replica.Import(records, func() { done(nil) }) })
 }
 
+// AdoptEvents is replica.Replica.Adopt.
+func (l *MissionLog) AdoptEvents(ctx context.Context, values [][]byte) error {
+	return l.handheld.runUntilDone(ctx, func(done func(error)) { l.replica.Adopt(values, done) })
+}
+
 // EvictEvents is replica.Replica.Evict.
 func (l *MissionLog) EvictEvents(ctx context.Context, ended replica.EndedIncident) (freedBytes int64, _ error) {
 	return awaitResult(ctx, l.handheld, func(done func(int64, error)) { l.replica.Evict(ended, done) })

@@ -32,6 +32,8 @@ type spaceBudget struct {
 	poolBytes int64
 	// exhaustedAtBytes is the lowest GetUsedBytes since the disk last had space. The reserves count from it.
 	exhaustedAtBytes int64
+	// isImporting admits whatever the disk really takes. The records of a backup had all been admitted, some to the reserves.
+	isImporting bool
 
 	diskReserves, capacityReserves reserves
 }
@@ -83,6 +85,9 @@ func (b *spaceBudget) getFreeCapacity() int64 {
 
 // admitsWrite reports whether next, whose values have valueBytes, fits. If so, it charges next to its reserve.
 func (b *spaceBudget) admitsWrite(next *write, valueBytes int64) bool {
+	if b.isImporting && (!b.engine.log.IsDiskFull() || b.engine.log.LeavesSpare(next.items)) {
+		return true
+	}
 	config, usedBytes, writableBytes := &b.engine.config, b.engine.GetUsedBytes(), b.getWritableBytes()
 	b.exhaustedAtBytes = min(b.exhaustedAtBytes, usedBytes)
 	if writableBytes > 0 {

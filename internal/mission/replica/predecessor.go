@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/identity"
@@ -124,4 +125,23 @@ func prepareInheritedCancellation(t *transaction, e *event.Event, options Option
 			e.PositionID, latestClock = position.ID, position.Clock
 		}
 	}
+}
+
+// IsEventKey reports whether the record key of a handheld's store has a value for Adopt.
+func IsEventKey(key string) bool {
+	return strings.HasPrefix(key, eventPrefix) || strings.HasPrefix(key, ownPrefix)
+}
+
+// Adopt takes the stored events of a predecessor's backup, and calls done once they are on disk. They are old state, so it begins a catch-up.
+func (r *Replica) Adopt(values [][]byte, done func(error)) {
+	if !r.catchUp.hasBegun {
+		r.beginCatchUp()
+	}
+	for _, value := range values {
+		if stored, isValid := decodeStored(value); isValid && !stored.isTombstone() && r.isTrusted(&stored.Event) {
+			stored.Cursor = 0
+			r.enqueue(input{record: stored.Record, isImported: true})
+		}
+	}
+	r.enqueue(input{done: func() { r.Flush(done) }})
 }

@@ -25,8 +25,14 @@ const (
 	typeStore                   // the name of the store that the following records belong to
 	typeRecords                 // for each record: key, whether it is archived, whether it is lost, value
 	typeFailure                 // the writer's error, in place of the rest
-	typeEnd
+	typeEnd                     // nothing, or a list of SkippedFile as JSON
 )
+
+// SkippedFile is an entry of the data directory that a backup lacks. The backup may have its beginning.
+type SkippedFile struct {
+	Path  string `json:"path"`
+	Cause string `json:"cause"`
+}
 
 // Header describes a backup.
 type Header struct {

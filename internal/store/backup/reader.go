@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
@@ -10,6 +11,7 @@ import (
 	"hash"
 	"io"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/vuhara/swarmnet/internal/base/wire"
@@ -44,6 +46,8 @@ type Summary struct {
 	RecordCount int `json:"record_count"`
 	// LostRecordCount of those records had been damaged on the node's disk.
 	LostRecordCount int `json:"lost_record_count"`
+	// SkippedFiles could not be read. A Sink may have been given their beginnings.
+	SkippedFiles []SkippedFile `json:"skipped_files,omitempty"`
 }
 
 // AddRecord counts record.
@@ -52,6 +56,17 @@ func (s *Summary) AddRecord(record store.SnapshotRecord) {
 	if record.IsLost {
 		s.LostRecordCount++
 	}
+}
+
+// countFiles takes the paths of the frames of typeFile, and the payload of typeEnd.
+func (s *Summary) countFiles(paths []string, end []byte) error {
+	if len(end) > 0 && json.Unmarshal(end, &s.SkippedFiles) != nil || slices.ContainsFunc(s.SkippedFiles, func(file SkippedFile) bool { return !isLocalPath(file.Path) }) {
+		return fmt.Errorf("%w: its list of skipped files is invalid", ErrDamaged)
+	}
+	s.FileCount = len(slices.DeleteFunc(paths, func(path string) bool {
+		return slices.ContainsFunc(s.SkippedFiles, func(file SkippedFile) bool { return file.Path == path })
+	}))
+	return nil
 }
 
 // NewReader reads the header of the backup in input.
@@ -113,7 +128,8 @@ func (r *Reader) readFrame() (frameType byte, payload []byte, _ error) {
 
 // ReadContents passes the rest of the backup to sink. Only a nil error shows that the backup was complete.
 func (r *Reader) ReadContents(sink Sink) (summary Summary, _ error) {
-	for previousPath, storeName := "", ""; ; {
+	var paths []string
+	for storeName := ""; ; {
 		frameType, payload, err := r.readFrame()
 		if err != nil {
 			return summary, err
@@ -124,8 +140,11 @@ func (r *Reader) ReadContents(sink Sink) (summary Summary, _ error) {
 			if !isLocalPath(path) {
 				return summary, fmt.Errorf("%w: the path %q is not within the data directory", ErrDamaged, path)
 			}
-			if path != previousPath {
-				summary.FileCount, previousPath = summary.FileCount+1, path
+			if directory, _, isNested := strings.Cut(path, "/"); isNested && slices.Contains(r.Header.StoreNames, directory) {
+				continue // the sixth release also copied the live files of a camera's store
+			}
+			if len(paths) == 0 || path != paths[len(paths)-1] {
+				paths = append(paths, path)
 			}
 			if sink.AppendToFile != nil {
 				err = sink.AppendToFile(path, reader.Rest())
@@ -145,7 +164,8 @@ func (r *Reader) ReadContents(sink Sink) (summary Summary, _ error) {
 		case typeFailure:
 			err = fmt.Errorf("the node could not complete the backup: %q", payload)
 		case typeEnd:
-			return summary, r.checkEnd()
+			err = cmp.Or(summary.countFiles(paths, payload), r.checkEnd())
+			return summary, err
 		default:
 			err = fmt.Errorf("%w: a frame has the unknown type %d", ErrDamaged, frameType)
 		}

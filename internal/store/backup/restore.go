@@ -42,10 +42,12 @@ func (r *Reader) RestoreStores(openStore func(name string) (store.Config, error)
 // AdoptCopy counts in summary every record of the copied store in the file system of config, and marks that store as restored.
 // It returns a description of what the copy has lost, which is an error unless acceptsLoss. It changes the copy even then.
 func AdoptCopy(config store.Config, acceptsLoss bool, summary *Summary) (loss string, _ error) {
-	if acceptsLoss {
-		if err := store.ForgetClose(config.FileSystem); err != nil {
-			return "", errors.Join(err, config.FileSystem.Close())
-		}
+	err := store.RecordMissingFiles(config)
+	if err == nil && acceptsLoss {
+		err = store.ForgetClose(config.FileSystem)
+	}
+	if err != nil {
+		return "", errors.Join(err, config.FileSystem.Close())
 	}
 	importer, err := store.OpenImporter(config)
 	if errors.Is(err, store.ErrMixedBackup) {

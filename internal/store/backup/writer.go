@@ -75,11 +75,18 @@ func (w *Writer) WriteStore(name string, snapshot *store.Snapshot) error {
 	return w.writeFrame(typeRecords, payload)
 }
 
-// Finish completes the backup if failure is nil. Otherwise a Reader will return the text of failure, and so does Finish.
-func (w *Writer) Finish(failure error) error {
+// GetError returns the error of the output, or nil.
+func (w *Writer) GetError() error { return w.err }
+
+// Finish completes the backup, which lacks the files skipped, if failure is nil. Otherwise a Reader will return the text of failure, and so does Finish.
+func (w *Writer) Finish(failure error, skipped ...SkippedFile) error {
 	if failure != nil {
 		_ = w.writeFrame(typeFailure, []byte(failure.Error())) // without this frame, the backup reads as truncated
 		return failure
 	}
-	return w.writeFrame(typeEnd, nil)
+	var payload []byte
+	if len(skipped) > 0 {
+		payload, _ = json.Marshal(skipped) // the type always encodes
+	}
+	return w.writeFrame(typeEnd, payload)
 }

@@ -16,6 +16,15 @@ func (i *Item) getInventoryBytes() int64 { return int64(len(i.Key)) + recordOver
 // GetCommitLimit returns how many GetCommitBytes of items always fit a spare segment.
 func (l *Log) GetCommitLimit() int64 { return l.config.SegmentBytes / 2 }
 
+// GetHeadSpace returns how many GetCommitBytes of items still fit the head.
+func (l *Log) GetHeadSpace() int64 {
+	head := l.getHead()
+	if head == nil {
+		return 0
+	}
+	return head.sizeBytes - head.tail - 2*l.getRequiredBytes(nil)
+}
+
 // getRequiredBytes returns the space that the next frame needs for items. It includes space for one empty
 // frame after it, with which the log can retire segments or seal its tail on a full disk.
 func (l *Log) getRequiredBytes(items []*Item) int64 {
@@ -39,6 +48,12 @@ func (l *Log) CanPlace(items []*Item, getFreeBytes func() int64) bool {
 	requiredBytes := l.getRequiredBytes(items)
 	return !l.isOversized(requiredBytes) || l.findSegment(requiredBytes) != nil ||
 		!l.lacksLargeSegment && l.getFirstFrameOffset()+requiredBytes <= getFreeBytes()
+}
+
+// LeavesSpare reports whether items fit a segment that exists, and a spare then remains for compaction.
+func (l *Log) LeavesSpare(items []*Item) bool {
+	target := l.findSegment(l.getRequiredBytes(items))
+	return target != nil && (target == l.getHead() && len(l.spares) > 0 || len(l.spares) > 1)
 }
 
 // PlanCommit returns a job that appends items as one frame, adds them to the table and calls done; or a job

@@ -132,8 +132,11 @@ func DescribeBackup(summary backup.Summary, storeNames []string) string {
 	return fmt.Sprintf("%s and %s of %s", fold.FormatCount(summary.RecordCount, "record"), fold.FormatCount(summary.FileCount, "file"), escapeText(strings.Join(storeNames, " and ")))
 }
 
-// WarnOfLostRecords prints a warning if summary has any.
+// WarnOfLostRecords prints a warning if summary has any, and one for each skipped file.
 func WarnOfLostRecords(command *cobra.Command, summary backup.Summary) {
+	for _, file := range summary.SkippedFiles {
+		command.PrintErrf("warning: the backup lacks %s: %s.\n", escapeText(file.Path), escapeText(file.Cause))
+	}
 	if summary.LostRecordCount > 0 {
 		command.PrintErrf("warning: the node's disk had lost the values of %s.\n", fold.FormatCount(summary.LostRecordCount, "record"))
 	}
