@@ -23,7 +23,9 @@ func (r *Registry) Enroll(role Role, callsign, team string) (mesh.NodeID, string
 	if err := cmp.Or(authorityErr, err, r.checkChangeCount(1)); err != nil {
 		return 0, "", err
 	}
-	device.ID = cmp.Or(id, r.findNextID(role))
+	if device.ID = cmp.Or(id, r.findNextID(role)); device.ID.Index() >= MaxDeviceCount {
+		return 0, "", fmt.Errorf("the next ID would be %s, expected an index below %d: a callsign has taken the highest ID, so this mission can enroll no further handheld", device.ID, MaxDeviceCount)
+	}
 	credential, bulletin, err := authority.Enroll(device, rand.Reader)
 	if err != nil {
 		return 0, "", err

@@ -132,7 +132,7 @@ func readKeyTable(reader *wire.Reader) keyTable {
 
 // applyKeyBulletin keeps signed unless its epoch is superseded, and drops the bulletins that it supersedes.
 func (m *Membership) applyKeyBulletin(signed []byte) (isNew bool, err error) {
-	if m.appliedKeys[string(signed)] || wire.NewReader(signed[1:]).Size() < m.keyEpoch {
+	if m.appliedKeys[string(signed)] || GetKeyEpoch(signed) < m.keyEpoch {
 		return false, nil
 	}
 	body, err := verifySignature(m.roster.authority, bytes.Clone(signed))

@@ -49,6 +49,7 @@ type Keyring struct {
 	groupEpoch      int
 	groupSecret     groupSecret // of groupEpoch
 	groupCandidates secretCandidates
+	sealingEpoch    int                // see GetSealingEpoch
 	signingKey      ed25519.PrivateKey // derived at first use
 	secrets         ordered.Map[mesh.NodeID, []byte]
 	ciphers         ordered.Map[keyScope, cipher.AEAD]

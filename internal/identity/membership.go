@@ -29,6 +29,7 @@ type Membership struct {
 	keyBulletins    []KeyBulletin
 	appliedKeys     map[string]bool // the key bulletins of keyEpoch
 	observeKeyTable func(*keyTable) // may be nil
+	observers       []func()        // see ObserveBulletins
 }
 
 type enrollment struct {
@@ -110,7 +111,29 @@ func (m *Membership) ApplyBulletin(signed []byte) (isNew bool, err error) {
 	default:
 		m.enrollments[certificate.ID] = enrollment{certificate, signed}
 	}
+	for _, observe := range m.observers {
+		observe()
+	}
 	return true, nil
+}
+
+// ObserveBulletins adds a function that is called after each new bulletin but a key bulletin.
+func (m *Membership) ObserveBulletins(observe func()) { m.observers = append(m.observers, observe) }
+
+// FindReplacement returns the enrollment of the member that has the callsign of the device which signed revokes, or nil.
+// signed must have been applied.
+func (m *Membership) FindReplacement(signed []byte) []byte {
+	if !IsRevocation(signed) {
+		return nil
+	}
+	revoked, _ := m.findCertificate(wire.NewReader(signed[1:]).Node())
+	var replacement enrollment
+	for id, enrolled := range m.enrollments {
+		if enrolled.certificate.Callsign == revoked.Callsign && !m.revoked[id] && id > replacement.certificate.ID {
+			replacement = enrolled
+		}
+	}
+	return replacement.bulletin
 }
 
 // GetMissionVersion returns the version that selects the formats which are not frozen.

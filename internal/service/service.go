@@ -182,6 +182,7 @@ func New(config Config) *Service {
 	service.config.Imaging = cmp.Or(config.Imaging, &DefaultImaging)
 	service.previews.config = &service.config
 	service.pollRoster()
+	config.Keyring.ObserveBulletins(func() { config.Loop.After(0, service.refreshRoster) })
 	for _, member := range config.Members {
 		service.handhelds = append(service.handhelds, newHandheld(service, member))
 	}

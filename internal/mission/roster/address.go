@@ -30,6 +30,7 @@ func (r *Roster) AddressMessage(sender Contact, addresses []string) (message.Req
 	}
 	var teams []string
 	var phones []message.Phone
+	var emptyTeamErr error
 	isAllHands := false
 	for _, address := range addresses {
 		if identity.FoldCallsign(address) == client.AddressAllHands {
@@ -37,6 +38,10 @@ func (r *Roster) AddressMessage(sender Contact, addresses []string) (message.Req
 			continue
 		}
 		team, contacts, err := r.resolveAddress(sender, address)
+		if err != nil && identity.FoldCallsign(address) == client.AddressOwnTeam { // a rescuer who is alone must still reach the other addresses
+			emptyTeamErr = err
+			continue
+		}
 		if err != nil {
 			return request, err
 		}
@@ -56,6 +61,9 @@ func (r *Roster) AddressMessage(sender Contact, addresses []string) (message.Req
 				phones = append(phones, phone)
 			}
 		}
+	}
+	if emptyTeamErr != nil && !isAllHands && len(phones) == 0 && !slices.ContainsFunc(request.Recipients, func(id mesh.NodeID) bool { return id != sender.ID }) {
+		return request, emptyTeamErr
 	}
 	for _, phone := range phones {
 		if phone.Callsign != "" && (isAllHands || slices.Contains(request.Recipients, phone.Handheld)) {

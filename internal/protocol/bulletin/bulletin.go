@@ -8,6 +8,7 @@
 package bulletin
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -29,6 +30,8 @@ const (
 	kindBulletins                 // signed bulletins
 
 	keyPrefix = "bulletin/"
+	// sealingEpochKey has the keyring's GetSealingEpoch, unless that is 0.
+	sealingEpochKey = "sealing-epoch"
 	// syncInterval is the time between two comparisons with a neighbor, unless this node gets a new bulletin.
 	syncInterval = 500 * time.Millisecond
 	// maxBatchBytes bounds one datagram of bulletins, whose signatures take about 2 ms to verify.
@@ -70,6 +73,7 @@ type Replicator struct {
 	syncer              *setsync.Syncer
 	transfers           ordered.Map[mesh.NodeID, *transfer]
 	stored              map[uint64]bool
+	storedSealingEpoch  int
 	isStoreDue          bool
 	confirmed           ordered.Map[mesh.Peer, uint64] // the latest version whose bulletins the peer holds
 	postponements       map[mesh.Peer]postponement
@@ -102,10 +106,23 @@ func (e *entry) getItem() setsync.Item {
 func NewReplicator(config Config) *Replicator {
 	r := &Replicator{config: config, stored: map[uint64]bool{}, groupKeyTime: config.Environment.Clock.Now(), items: setsync.NewMemorySet(), byItem: map[setsync.Item]entry{}}
 	r.syncer = r.newSyncer()
+	for record, err := range config.Store.Read(store.KeyRange{Prefix: sealingEpochKey, IsResidentOnly: true}) {
+		if err == nil {
+			r.storedSealingEpoch = wire.NewReader(record.Value).Size()
+		}
+	}
+	config.Keyring.RaiseSealingEpoch(r.storedSealingEpoch)
+	var bulletins [][]byte
 	for record, err := range config.Store.Read(store.KeyRange{Prefix: keyPrefix, IsResidentOnly: true}) {
-		// The store reports a lost bulletin as a fault, and any neighbor supplies it again.
-		if err == nil && r.applyBulletin(record.Value) {
-			r.stored[computeID(record.Value)] = true
+		if err == nil { // the store reports a lost bulletin as a fault, and any neighbor supplies it again
+			bulletins = append(bulletins, bytes.Clone(record.Value))
+		}
+	}
+	// An earlier epoch may have this handheld's only entry, and is ignored after a later one.
+	slices.SortStableFunc(bulletins, func(a, b []byte) int { return identity.GetKeyEpoch(a) - identity.GetKeyEpoch(b) })
+	for _, signed := range bulletins {
+		if r.applyBulletin(signed) {
+			r.stored[computeID(signed)] = true
 		}
 	}
 	r.addNewEntries() // before any link, so that they are not announced
@@ -196,7 +213,7 @@ func NewStoreOperation(signed []byte) store.Operation {
 	return store.Operation{Key: formatKey(computeID(signed)), Value: signed, UseReserve: true}
 }
 
-// storeBulletins writes the new bulletins, and deletes the superseded ones.
+// storeBulletins writes the new bulletins, and deletes the superseded ones once this handheld has its entry of the latest epoch.
 func (r *Replicator) storeBulletins() {
 	r.isStoreDue = false
 	superseded := maps.Clone(r.stored)
@@ -212,6 +229,13 @@ func (r *Replicator) storeBulletins() {
 				r.isStoreDue = true // written again with the next comparisons
 			}
 		}, NewStoreOperation(current.Signed))
+	}
+	if epoch := r.config.Keyring.GetSealingEpoch(); epoch > r.storedSealingEpoch {
+		r.storedSealingEpoch = epoch
+		r.config.Store.Write(nil, store.Operation{Key: sealingEpochKey, Value: wire.Buffer(nil).Size(epoch), UseReserve: true})
+	}
+	if r.config.Keyring.IsGroupKeyOutdated() {
+		return
 	}
 	for _, id := range slices.Sorted(maps.Keys(superseded)) {
 		delete(r.stored, id)

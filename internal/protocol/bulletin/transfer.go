@@ -7,6 +7,7 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/wire"
+	"github.com/vuhara/swarmnet/internal/identity"
 	"github.com/vuhara/swarmnet/internal/protocol/setsync"
 )
 
@@ -35,6 +36,10 @@ func (r *Replicator) newSyncer() *setsync.Syncer {
 			current := r.transfers.Get(peer)
 			for _, item := range surplus {
 				current.queue, current.hasSurplus = append(current.queue, r.byItem[item]), true
+				// Without it, a short contact could leave a handheld with no command post.
+				if enrollment := r.config.Keyring.FindReplacement(r.byItem[item].Signed); enrollment != nil {
+					current.queue = slices.Insert(current.queue, len(current.queue)-1, entry{KeyBulletin: identity.KeyBulletin{Signed: enrollment}})
+				}
 			}
 		},
 		OnDone: func(peer mesh.NodeID, _ string, err error) {

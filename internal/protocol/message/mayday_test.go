@@ -115,6 +115,12 @@ func TestMessageThatOnlyItsSenderGetsIsRejected(t *testing.T) {
 	require.ErrorIs(t, err, ErrRecipientRevoked)
 }
 
+func TestMessageLeavesOutAMemberThatWasJustRevoked(t *testing.T) {
+	s := newSwarm(t, 1, 2, 3)
+	s.applyRevocation(1, s.handhelds[0].port)
+	require.Equal(t, 1, s.waitForState(s.sendMayday(0, 1, 2), Delivered).RecipientCount)
+}
+
 // requireMaydayBehindBacklog requires the delivery of a mayday and its predecessorCount stored predecessors within
 // timeout. No ordinary datagram reaches or leaves the recipient, and no custodian receives the mayday.
 func requireMaydayBehindBacklog(t *testing.T, predecessorCount int, timeout time.Duration, filter func(harness.Datagram) bool) {

@@ -40,12 +40,16 @@ func normalizeRequest(request Request) (Request, error) {
 	return request, nil
 }
 
-// resolveRecipients returns the ascending recipients of a normalized request, which must be members.
+// resolveRecipients returns the ascending recipients of a normalized request, which must be members. It leaves out
+// the revoked ones unless none would remain, because a group may have been resolved just before a revocation.
 func resolveRecipients(request Request, keyring *identity.Keyring) ([]mesh.NodeID, error) {
-	for _, recipient := range request.Recipients {
-		if recipient.IsHandheld() && keyring.IsRevoked(recipient) {
-			return nil, fmt.Errorf("%w: %s", ErrRecipientRevoked, recipient)
+	if isRevoked := func(id mesh.NodeID) bool { return id.IsHandheld() && keyring.IsRevoked(id) }; slices.ContainsFunc(request.Recipients, isRevoked) {
+		first := request.Recipients[0]
+		if request.Recipients = slices.DeleteFunc(slices.Clone(request.Recipients), isRevoked); len(request.Recipients) == 0 {
+			return nil, fmt.Errorf("%w: %s", ErrRecipientRevoked, first)
 		}
+	}
+	for _, recipient := range request.Recipients {
 		if !recipient.IsHandheld() || !keyring.IsMember(recipient) {
 			return nil, fmt.Errorf("%w: recipient %q is not a handheld of this mission", ErrInvalidRequest, recipient)
 		}

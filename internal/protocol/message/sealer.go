@@ -32,10 +32,9 @@ func (p *port) sealEnvelope(e *envelope, m *outgoing) {
 	plaintext := appendContent(make([]byte, 0, len(m.Body)+48), m.Content, m.sentAt)
 	if e.hasAudience() {
 		plaintext = run.appendTo(plaintext)
-		for latest := range p.keyring.IterateGroupCiphers(e.id.Sender.ID) {
-			ciphertext := p.encryptPayload(latest, plaintext, nil)
+		if aead := p.keyring.GetGroupSealer(e.id.Sender.ID); aead != nil {
+			ciphertext := p.encryptPayload(aead, plaintext, nil)
 			e.shared = append(ciphertext, p.keyring.Sign(buildSignedData(e, ciphertext))...)
-			break
 		}
 		return
 	}

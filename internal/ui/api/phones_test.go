@@ -195,3 +195,10 @@ func TestRevokedHandheldSaysSoAndCannotBeAddressed(t *testing.T) {
 	}
 	require.Contains(t, decodeResponse[client.Problem](t, f.sendRequest("POST", "/v1/handhelds/h2/messages", `{"to": ["team"], "text": "a"}`), 422).Detail, "no other member")
 }
+
+func TestMaydayToATeamIsAcceptedRightAfterAMemberIsRevoked(t *testing.T) {
+	f := newFixture(t, inprocess.Options{})
+	f.Revoke(inprocess.Alpha2)
+	sent := decodeResponse[client.Message](t, f.sendRequest("POST", own+"/messages", `{"to": ["team", "command-post"], "content_type": "`+client.ContentTypeMayday+`", "data": {}}`), http.StatusAccepted)
+	require.NotEqual(t, client.MessageRejected, sent.State)
+}

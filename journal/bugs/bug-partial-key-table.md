@@ -1,0 +1,19 @@
+# A part of the key table made maydays unreadable
+
+**Found by** an independent test of key changes, on real processes with a roster of 2,500 handhelds and a contact that ended during the 48 KB of the table.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A `stored` mayday never reached the inbox of the connected post, or of the handhelds beside its sender | A handheld sealed with a new key as soon as it had its own entry, although it could not bring the others theirs | It seals with the latest epoch whose whole table it has held, and stores that number |
+| After a restart, a handheld could not open its neighbor's mayday | The first bulletin of a new epoch deleted the only entry that it had | Earlier tables stay on the disk until it has its new entry, and are applied in the order of their epochs |
+| After a post's replacement, a mayday to `command-post` got 422 | The revocation was sent among the tables, and the enrollment after them | A revocation is sent behind the enrollment of its replacement |
+
+**Options.** The finder proposed a count of tables in each bulletin, but bulletins are frozen. A table is instead whole if it has an entry for every handheld that is not revoked.
+Passing the earlier tables on was rejected: a neighbor with a later epoch ignores them, so the comparison would never end. The order of the reconciled items is frozen too, so the enrollment is added to the sender's queue and may arrive twice.
+
+**Cost.** Until its table is whole, a handheld's messages to all hands can be opened by the handheld that was just revoked, as they could before its own entry arrived.
+That lasts until `swarmnet publish` if a diverged mission directory has left a member without an entry; that member then shows the fault `group_key`. A mayday's arrival wins over that.
+
+**Tests.** `bulletin.TestMessageToAllHandsIsReadableWithAPartOfTheNewKeyTable` and `TestRevocationNeverArrivesWithoutTheEnrollmentOfItsReplacement`.
+
+**Open leads,** which were only read: a carrier opens a parcel once, so a post that gets one just before the new key may never list it. A recipient that lacks the earlier epoch too, and meets only a sender with a part of the new table, still waits for a drone.
