@@ -51,3 +51,14 @@ func TestEachDisconnectionOfALongPollGetsTheWholeRetryTimeout(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, JobSucceeded, final.State)
 }
+
+func TestEachDisconnectionOfALocalScanGetsTheWholeRetryTimeout(t *testing.T) {
+	disconnectLater := func(http.ResponseWriter) {
+		time.Sleep(1100 * time.Millisecond)
+		panic(http.ErrAbortHandler)
+	}
+	client, _ := serveInTurn(t, disconnectLater, disconnectLater, writeFinalJob)
+	client.RetryTimeout = time.Second
+	_, err := client.GetHandheld("").SubmitJob(t.Context(), JobRequest{Input: []byte("image"), ScanOn: ScanOnHandheld})
+	require.NoError(t, err)
+}

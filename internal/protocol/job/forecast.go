@@ -61,7 +61,10 @@ func (r *Requester) decideAdmission(job *openJob, now time.Duration) {
 	isLastTurn := r.isDue(refuseAt-minTimeout-2*r.environment.GetLag(), now)
 	if isLastTurn && r.mayAdmit(job, now) && r.isInTime(job, r.forecastResult(job, now), now) {
 		r.countEvent("job_long_uploads")
-		r.admitJob(job)
+		if r.admitJob(job) && job.isStored { // no further report may come before the deadline
+			job.State, job.Drones, job.Timing.Accepted = Accepted, job.storedOn, now-job.submittedAt
+			r.writeRecord(job, nil)
+		}
 		r.requestUpdate() // for the deadline's timer
 	}
 }
@@ -96,6 +99,9 @@ func (r *Requester) mayAdmit(job *openJob, now time.Duration) bool {
 		return false
 	}
 	isUploading := !job.upload.IsDelivered() && now-job.upload.GetHeardAt() < RefusalTimeout/2
+	if job.isSecondCopyLate && job.upload.IsDelivered() { // the mesh is too slow, since the ingress has the whole input
+		return false
+	}
 	return isUploading || job.isArriving && job.forecasts[job.Placement.Holder] != 0 && job.forecasts[job.Placement.Standby] != 0
 }
 

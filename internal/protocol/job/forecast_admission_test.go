@@ -106,3 +106,34 @@ func TestJobSubmittedAtTheStartOfASecondDiskStallIsRefused(t *testing.T) {
 		assert.Equal(t, Refused, s.getStatus(id).State, "after syncs of %v", latencies)
 	}
 }
+
+// The second copy gets a tenth of its bytes, and then pauses, as between the retransmissions of a slow link.
+func TestJobWhoseSecondCopyIsTooSlowIsRefusedWithinTwoSeconds(t *testing.T) {
+	s, request := newTestSwarm(t, 2), newRequest()
+	s.Disconnect(mesh.HandheldID(0), mesh.DroneID(1))
+	passedBytes := 0
+	s.Filter = func(d harness.Datagram) bool {
+		if d.Destination != mesh.DroneID(1) || len(d.Payload) < 600 {
+			return true
+		}
+		passedBytes += len(d.Payload)
+		return passedBytes <= len(request.Input)/10+len(d.Payload)
+	}
+	request.Input, request.Deadline = make([]byte, 400_000), 10*time.Second
+	id := s.submitJob(request)
+	s.Run(2 * time.Second)
+	require.Equal(t, Refused, s.getStatus(id).State)
+}
+
+func TestStoredJobThatTheLastForecastAdmitsIsAccepted(t *testing.T) {
+	s, request := newTestSwarm(t, 2), newRequest()
+	s.Filter = func(d harness.Datagram) bool { return d.Protocol != mesh.ProtocolJob || d.Payload[0] != typeReport }
+	request.Deadline = time.Minute
+	id := s.submitJob(request)
+	s.Run(200 * time.Millisecond)
+	job, pair := s.requester.open.Get(id), [2]mesh.NodeID{mesh.DroneID(0), mesh.DroneID(1)}
+	s.requester.acceptJob(job, pair[0], &report{storedOn: pair, finish: time.Hour}, s.requester.getNow()) // too late a forecast for an early acceptance
+	job.timerAt = mesh.Never
+	s.Run(1800 * time.Millisecond)
+	require.Equal(t, []any{Accepted, pair}, []any{s.getStatus(id).State, s.getStatus(id).Drones})
+}

@@ -28,10 +28,11 @@ const (
 
 // placement is the state of a job's bids and upload.
 type placement struct {
-	attempt        uint64        // of the latest upload
-	startedAt      time.Duration // of the latest upload
-	isPlaced       bool          // the ingress has confirmed the latest upload
-	isStored       bool          // two drones have reported the input of the latest upload
+	attempt        uint64         // of the latest upload
+	startedAt      time.Duration  // of the latest upload
+	isPlaced       bool           // the ingress has confirmed the latest upload
+	isStored       bool           // two drones have reported the input of the latest upload
+	storedOn       [2]mesh.NodeID // those two, if isStored
 	roundCount     int
 	refusedRounds  int
 	awaitedBidders []mesh.NodeID

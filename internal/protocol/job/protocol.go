@@ -238,7 +238,7 @@ type report struct {
 	resultBytes   int              // about the size of the drone's result, also if it is left out, or zero without one
 	// isHolderElsewhere marks a standby whose partner is not the holder. Only grants keep it from taking over.
 	isHolderElsewhere bool
-	isArriving        bool // the drone's copy of the input is incomplete, or its syncs are not yet overdue
+	isArriving        bool // the drone's copy of the input is incomplete and not too slow, or its syncs are not yet overdue
 	hasThirdCopy      bool
 	result            *result
 }

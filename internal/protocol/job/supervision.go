@@ -30,6 +30,7 @@ type supervision struct {
 	ingressSyncDelay time.Duration // as advertised at the start of the latest upload
 	isStallReported  bool          // by a drone of the latest upload
 	isArriving       bool          // a forecast has come from a drone that was still receiving or syncing the input
+	isSecondCopyLate bool          // by the latest forecast of the drone that is not the ingress
 	crashCounts      map[mesh.NodeID]int
 
 	grantedToken    token // the latest token that this requester issued in a grant
@@ -124,6 +125,9 @@ func (r *Requester) recordProgress(job *openJob, drone mesh.NodeID, received *re
 	job.isStallReported = job.isStallReported || received.isStalled && received.token.attempt == job.attempt
 	if job.queriedAt != 0 && received.finish > 0 {
 		job.forecasts[drone], job.isArriving = received.finish, job.isArriving || received.isArriving
+		if drone != job.ingress {
+			job.isSecondCopyLate = !received.isArriving && received.storedOn[0] == 0
+		}
 	}
 	if !received.canFinish && received.storedOn[0] != 0 && drone == job.token.drone && job.phase == phaseWaiting && job.missedQueries == 0 {
 		job.timerAt = min(job.timerAt, now+r.getQueryTimeout(job)) // its earlier forecast no longer postpones the queries
@@ -154,7 +158,7 @@ func (r *Requester) acceptJob(job *openJob, drone mesh.NodeID, received *report,
 	// The pair of an earlier attempt may report first. The upload then goes on, because its token fences that pair.
 	if job.phase == phaseWaiting || job.phase == phaseUploading && slices.Contains(received.storedOn[:], job.ingress) {
 		job.closeUploads()
-		job.phase, job.isStored, job.expectedAt = phaseWaiting, true, now+received.finish
+		job.phase, job.isStored, job.storedOn, job.expectedAt = phaseWaiting, true, received.storedOn, now+received.finish
 		job.Timing.Uploaded = cmp.Or(job.Timing.Uploaded, now-job.submittedAt)
 		r.postponeQueries(job, now)
 	}

@@ -94,8 +94,8 @@ func (t *task) predictInput(now time.Duration) (ready time.Duration, arrivedShar
 		planned := min(t.readyAt-now, scaleDuration(t.readyAt-t.createdAt, missingShare))
 		return max(planned, scaleDuration(t.airtime, missingShare)), 1 - missingShare
 	}
-	const minArrivedShare, minInputPause = 0.05, 500 * time.Millisecond
-	ready = scaleDuration(elapsed, missingShare/max(1-missingShare, minArrivedShare))
+	const minInputPause = 500 * time.Millisecond
+	ready = t.extrapolateInput(now)
 	// A wait for other streams says nothing about the link, so it is bounded by the time that has passed.
 	unqueued, age := scaleDuration(t.airtime, missingShare), now-t.createdAt
 	switch {
@@ -105,6 +105,18 @@ func (t *task) predictInput(now time.Duration) (ready time.Duration, arrivedShar
 		ready = min(ready, unqueued+age)
 	}
 	return ready, 1 - missingShare
+}
+
+// extrapolateInput returns the time until the input is complete at the rate that it has had since its planned start.
+func (t *task) extrapolateInput(now time.Duration) time.Duration {
+	const minArrivedShare = 0.05
+	missingShare := min(1, float64(t.copy.GetMissingBytes())/float64(t.sizeBytes))
+	return scaleDuration(now-(t.readyAt-t.airtime), missingShare/max(1-missingShare, minArrivedShare))
+}
+
+// isSecondCopyTooSlow reports whether this drone's copy is overdue, and would miss the job's deadline at its measured rate.
+func (t *task) isSecondCopyTooSlow(now time.Duration) bool {
+	return !t.allowsLate && !t.copy.IsPrimary() && !t.copy.IsComplete() && now > t.readyAt-t.airtime/2 && now+t.extrapolateInput(now)+t.whole.Tail > t.dueAt
 }
 
 // taskTable holds a drone's tasks. It is the state that the parts of a Worker share.

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"path"
 	"slices"
 	"time"
 
@@ -30,12 +31,16 @@ var errStopped = errors.New("the scan was stopped")
 // scanVideo reports whether the video's outcome is on disk, so that its files are no longer needed.
 func (l *Library) scanVideo(ctx context.Context, scanning *entry, submitted client.Video) (isSaved bool) {
 	jobIDs := map[float64]string{} // by the frame's offset in seconds
+	earlierJobIDs := l.listEarlierJobs(ctx, scanning, submitted)
 	scanFrame := func(ctx context.Context, frame video.Frame) (executor.Result, error) {
 		l.mutex.Lock()
 		scanning.DurationS = video.ConvertToSeconds(frame.ClipDuration)
 		request := newFrameRequest(submitted, scanning.ClipDigest, frame)
 		l.mutex.Unlock()
-		final, err := l.runJob(ctx, scanning, request)
+		final, err := l.awaitEarlierJob(ctx, submitted, earlierJobIDs[path.Dir(request.IdempotencyKey)])
+		if err != nil || final.State != job.Succeeded {
+			final, err = l.runJob(ctx, scanning, request)
+		}
 		if err != nil {
 			return executor.Result{}, err
 		}

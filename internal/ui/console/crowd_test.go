@@ -1,13 +1,19 @@
 package console
 
 import (
+	"encoding/json"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
+	"github.com/vuhara/swarmnet/internal/mission/incident"
+	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 )
 
 func TestIncidentHasEveryPersonThatAScanCanList(t *testing.T) {
@@ -21,4 +27,21 @@ func TestIncidentHasEveryPersonThatAScanCanList(t *testing.T) {
 	export := p.callEndpoint("GET", "search.geojson", "").Body.String()
 	require.Equal(t, executor.MaxDetectionCount, strings.Count(export, `"kind":"person"`))
 	require.Equal(t, 2, strings.Count(export, "[1,24.9]"))
+}
+
+func TestKnownIssueSlowClockReopensADismissedImage(t *testing.T) {
+	knownissue.Expect(t, "a sighting joins the closed finding of its image only if it was sent later by its own clock")
+	p := newCommandPost(t, false)
+	report := client.SurvivorReport{JobID: "a", ImageDigest: "same", DetectionCount: 1}
+	id := p.receiveMessage(1, client.ContentTypeSurvivor, report)
+	p.deleteInbox()
+	require.Less(t, p.sendResponse(incident.ResponseRequest{Incident: id, Status: client.ResponseClosed}), 300)
+	body, err := json.Marshal(report)
+	require.NoError(t, err)
+	p.addDelivery(message.Delivery{
+		ID: message.ID{Sender: mesh.Peer{ID: mesh.HandheldID(2)}, Sequence: 1}, Content: message.Content{ContentType: client.ContentTypeSurvivor, Body: body},
+		SentAt: testTime.Add(-time.Minute), ReceivedAt: testTime,
+	})
+	p.deleteInbox()
+	require.Len(t, p.listIncidents(""), 1)
 }
