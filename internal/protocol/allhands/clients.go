@@ -11,12 +11,8 @@ import (
 
 // A drone pushes each new entry to its clients, the handhelds whose anchor it is. It only *offers* an entry that a client has
 // not acknowledged, or that is older than the client's arrival, because the client may have it from another drone.
-const (
-	// The passes of offers to one client are between these intervals apart. Each without a receipt doubles the interval.
-	minOfferInterval, maxOfferInterval = 500 * time.Millisecond, 8 * time.Second
-	// offersPerPage fill about one batch. The next page follows when the requested entries have been sent.
-	offersPerPage = 512
-)
+// The passes of offers to one client are between these intervals apart. Each without a receipt doubles the interval.
+const minOfferInterval, maxOfferInterval = 500 * time.Millisecond, 8 * time.Second
 
 type client struct {
 	peer      mesh.Peer
@@ -25,7 +21,8 @@ type client struct {
 	interval  time.Duration
 	// hasProgress reports that a receipt has come since the last page.
 	hasProgress bool
-	timer       timer.Timer
+	offerWindow
+	timer timer.Timer
 }
 
 func (l *Log) updateClients() {
@@ -63,6 +60,8 @@ func (l *Log) pushToClients(e *entry, isBroadcast bool) {
 			if len(current.remaining) == 0 {
 				current.interval = 0
 				l.timers.ScheduleWithin(&current.timer, 2*minOfferInterval)
+			} else if e.isUrgent() { // the repair of a lost push must not wait for the end of the pass
+				current.remaining = slices.Insert(current.remaining, 0, e)
 			}
 		}
 	}
@@ -95,6 +94,11 @@ func (l *Log) offerPage(c *client) {
 		l.timers.ScheduleAfter(&c.timer, minOfferInterval)
 		return
 	}
+	if repeated, isFull := c.review(handheld, now); isFull {
+		l.sendOffers(handheld, repeated)
+		l.timers.ScheduleAfter(&c.timer, minOfferInterval)
+		return
+	}
 	isContinued := len(c.remaining) > 0
 	if c.hasProgress {
 		c.interval = 0
@@ -105,6 +109,7 @@ func (l *Log) offerPage(c *client) {
 	c.hasProgress = false
 	hasPending := isContinued
 	if !isContinued {
+		c.offerWindow = offerWindow{expiresAt: now + offerTimeout}
 		for _, e := range l.entries.All() {
 			// The receipt of a pushed entry needs up to one batch interval, a sync and a round trip.
 			if e.pending.Has(handheld) {
@@ -117,17 +122,22 @@ func (l *Log) offerPage(c *client) {
 			return cmp.Or(cmp.Compare(a.getRank(), b.getRank()), cmp.Compare(a.ID.Sequence, b.ID.Sequence))
 		})
 	}
-	page := c.remaining[:min(len(c.remaining), offersPerPage)]
-	for _, e := range page {
-		if !e.isDeleted && e.pending.Has(handheld) {
-			l.environment.Counters["all_hands_offers"]++
-			l.sendRecord(handheld, mesh.ClassRepair, &record{kind: kindOffer, flags: selectFlag(e.isUrgent(), flagUrgent), Entry: e.Entry})
-		}
-	}
+	page := c.remaining[:countPageEntries(c.remaining)]
+	l.sendOffers(handheld, page)
+	c.offered = append(c.offered, page...)
 	if c.remaining = c.remaining[len(page):]; len(c.remaining) > 0 {
 		l.timers.ScheduleAfter(&c.timer, minOfferInterval)
 	} else if c.remaining = nil; hasPending {
 		c.interval = min(max(2*c.interval, minOfferInterval), maxOfferInterval)
 		l.timers.ScheduleAfter(&c.timer, c.interval)
+	}
+}
+
+func (l *Log) sendOffers(handheld mesh.NodeID, entries []*entry) {
+	for _, e := range entries {
+		if !e.isDeleted && e.pending.Has(handheld) {
+			l.environment.Counters["all_hands_offers"]++
+			l.sendRecord(handheld, mesh.ClassRepair, &record{kind: kindOffer, flags: selectFlag(e.isUrgent(), flagUrgent), Entry: e.Entry})
+		}
 	}
 }

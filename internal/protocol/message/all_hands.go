@@ -268,7 +268,10 @@ func (s *sender) HandleState(id allhands.ID, pending allhands.Recipients, drones
 
 // IsPending implements allhands.Outbox.
 func (s *sender) IsPending(id allhands.ID, recipient mesh.NodeID) bool {
-	m := s.findOpen(ID(id))
+	return s.findOpen(ID(id)).isPendingFor(recipient)
+}
+
+func (m *outgoing) isPendingFor(recipient mesh.NodeID) bool {
 	index, isAddressed := slices.BinarySearch(m.recipients, recipient)
 	return isAddressed && !m.delivered.Has(index)
 }
@@ -322,6 +325,11 @@ func (r *receiver) Contains(id allhands.ID) bool { return r.inbox.contains(ID(id
 func (r *receiver) HandleOffer(drone mesh.NodeID, id allhands.ID, isUrgent bool) (isNeeded bool) {
 	if r.inbox.contains(ID(id)) {
 		r.sendReceipt(replyTarget{id: drone, isLog: true}, summary{recipient: r.Self.ID, id: ID(id)})
+		return false
+	}
+	// Only the first blocked entry is delivered again, because the drone may by then have a receipt for its predecessor.
+	if buffered := r.arrivals.findArrival(ID(id)); buffered != nil && buffered.isReceived && r.arrivals.findArrival(buffered.predecessor) != nil {
+		buffered.heardAt = r.Clock.Now()
 		return false
 	}
 	// A full inbox takes an ordinary message only within an allowance, or before an urgent one of its stream.

@@ -47,9 +47,9 @@ const (
 	verdictNoted               verdict = iota // it shows only that an announcement has arrived
 	verdictDelivered                          // a receipt: the recipient has on disk each message of the stream after the predecessor, up to the ID
 	verdictRequested                          // the holder should transmit it
-	verdictBlocked                            // no holder has announced its predecessor
+	verdictBlocked                            // no holder has announced its predecessor, which only an inquiry at the sender names
 	verdictBlockedAfterRestart                // the same, and the recipient may have lost that with its disk
-	verdictHeld                               // to a holder's mark query: this drone has it in custody, undelivered
+	verdictHeld                               // to a holder's mark query: this drone has it in custody, undelivered; to an inquiry: the sender has its predecessor
 	verdictWithheld                           // the recipient has it, but gives no receipt, because another device runs its key
 )
 

@@ -9,7 +9,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/store"
 )
 
-// blockedTimeout bounds how long a missing message hides the later ones of its stream. It counts only while there is coverage.
+// blockedTimeout bounds how long a missing message hides the later ones of its stream. See countBlockedTime.
 //
 // The recipient then takes them with FlagEarly. It cannot tell a lost predecessor from one behind a partition, so each also
 // joins the ordered list later, from the recipient's own disk. See journal/exact-receipts.md.
@@ -49,15 +49,14 @@ func (r *receiver) isNext(current *arrival) bool {
 func (r *receiver) advanceBlockedTimes(elapsed time.Duration) {
 	var due []mesh.NodeID
 	for sender, arrivals := range r.arrivals.bySender.All() {
+		r.countBlockedTime(arrivals, elapsed)
 		for _, current := range arrivals {
-			if r.hasCoverage() && !r.isNext(current) && r.arrivals.findArrival(current.predecessor) == nil {
-				current.blockedTime += elapsed
-			}
 			if r.isNext(current) && (current.isReceived || current.blockedTime >= blockedTimeout) {
 				due = append(due, sender.ID)
 			}
 		}
 	}
+	clear(r.lowestTaken)
 	for handheld := range r.inbox.earlyByHandheld.All() {
 		due = append(due, handheld)
 	}

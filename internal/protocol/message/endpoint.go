@@ -284,7 +284,10 @@ func (e *Endpoint) handleDatagram(origin mesh.Peer, payload []byte) {
 		receipts, _ := readReceipts(reader, origin.ID)
 		e.sender.dispatcher.handleReply(origin.ID, receipts)
 	case kindReply:
-		replies := e.sender.dispatcher.handleReply(origin.ID, readSummaries(reader))
+		replies := readSummaries(reader)
+		e.receiver.handleInquiryAnswers(origin.ID, replies)
+		replies = e.sender.dispatcher.handleReply(origin.ID, replies)
+		e.sender.answerInquiries(origin.ID, replies)
 		e.receiver.handleMarks(origin.ID, replies)
 		e.sender.recordHolder(origin.ID, replies)
 		e.sender.handleVerdicts(origin.ID, replies)

@@ -25,6 +25,7 @@ type receiver struct {
 	startedAt  time.Duration
 	checks     streamChecks
 	diskLoss
+	backlogProgress
 
 	buildRepeatBody RepeatBuilder
 }
@@ -32,7 +33,7 @@ type receiver struct {
 func newReceiver(p *port, box *inbox) *receiver {
 	r := &receiver{port: p, inbox: box, startedAt: p.Clock.Now(), requests: requestWindow{window: newWindow(p)}, buildRepeatBody: getOriginalBody}
 	r.requests.timer.Fire, r.requests.expiryTimer.Fire, r.replyTimer.Fire = r.requestMessages, r.expireRequests, r.sendReplies
-	r.inflow = newInflow(r.startedAt)
+	r.inflow, r.backlogProgress = newInflow(r.startedAt), backlogProgress{map[mesh.NodeID]uint64{}, r.startedAt}
 	r.diskLoss = diskLoss{startCounter: p.Run.Counter, lostSpans: map[mesh.Peer]spanSet{}}
 	r.checks.isStarted, r.checks.queryTimer.Fire, r.checks.retryTimer.Fire = map[mesh.Peer]bool{}, r.sendChecks, r.retryChecked
 	return r
@@ -167,6 +168,9 @@ func (r *receiver) appendArrival(current *arrival) {
 	delivery.MayBeRepeat = delivery.Flag != FlagMaybeRepeat && r.mayPredateDisk(current) && r.mayHaveBeenDelivered(current)
 	if !delivery.IsRepeat && !isEarly && !r.inbox.isBehindList(&delivery, current.provenance) {
 		r.inbox.advancePosition(&delivery, current.provenance)
+	}
+	if !isEarly {
+		r.recordProgress(current)
 	}
 	r.inbox.takeMessage(current.id, current.spanStart, delivery.Flag == FlagEarly)
 	if delivery.IsRepeat && r.inbox.hasEqualRepeat(&delivery) {

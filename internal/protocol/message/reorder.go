@@ -29,7 +29,7 @@ type arrival struct {
 	hasRepeat         bool          // the inbox is known to have a synced repeat of it
 	sealedPredecessor ID            // that the envelope names
 	spanStart         uint64        // that the envelope states
-	blockedTime       time.Duration // with coverage, while no holder offered the predecessor
+	blockedTime       time.Duration // see countBlockedTime
 	provenance                      // by the offers so far
 	staleness
 	delivery     Delivery    // authenticated; it has its body only while isReceived

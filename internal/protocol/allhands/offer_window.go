@@ -1,0 +1,52 @@
+package allhands
+
+import (
+	"slices"
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+)
+
+const (
+	// offersPerPage fill about one batch. Two pages fit into a client's intake, which drops the rest.
+	offersPerPage, maxPageBytes = 512, maxDeferredBytes * 3 / 8
+	// offerTimeout exceeds the time between the receipts of the slowest intake.
+	offerTimeout = 2*maxIntakeInterval + minOfferInterval
+)
+
+// offerWindow keeps a pass from running ahead of its client. A dropped offer would leave a gap, and the client can
+// take no later entry of that sender until the next pass. See journal/bugs/bug-628-early-without-a-loss.md.
+type offerWindow struct {
+	offered    []*entry      // of this pass, without a receipt
+	expiresAt  time.Duration // offerTimeout after the start of the pass, the latest receipt or the repetition
+	isRepeated bool          // since the latest receipt
+}
+
+// countPageEntries returns how many of entries form a page.
+func countPageEntries(entries []*entry) (count int) {
+	for sizeBytes := 0; count < min(len(entries), offersPerPage) && sizeBytes < maxPageBytes; count++ {
+		sizeBytes += len(entries[count].Data)
+	}
+	return count
+}
+
+// review reports whether the next page must wait, because more than one lacks its receipts. When those stop, it returns the oldest
+// page once, to be offered again. If that brings none either, the pass goes on, because a later entry may be what the others wait for.
+func (w *offerWindow) review(handheld mesh.NodeID, now time.Duration) (repeated []*entry, isFull bool) {
+	previousCount := len(w.offered)
+	w.offered = slices.DeleteFunc(w.offered, func(e *entry) bool { return e.isDeleted || !e.pending.Has(handheld) })
+	if len(w.offered) < previousCount {
+		w.expiresAt, w.isRepeated = now+offerTimeout, false
+	}
+	switch pageCount := countPageEntries(w.offered); {
+	case pageCount == len(w.offered):
+		return nil, false
+	case now < w.expiresAt:
+		return nil, true
+	case !w.isRepeated:
+		w.expiresAt, w.isRepeated = now+offerTimeout, true
+		return w.offered[:pageCount], true
+	}
+	w.offered = nil
+	return nil, false
+}

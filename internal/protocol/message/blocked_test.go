@@ -1,0 +1,71 @@
+package message
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
+)
+
+func TestMessageIsEarlyOnlyOnceTheSenderOfItsQueuedPredecessorIsGone(t *testing.T) {
+	for _, isSenderLost := range []bool{false, true} {
+		s := newSwarm(t, 1, 2, 2)
+		s.Filter = func(datagram harness.Datagram) bool { // the flow control passes no direct message
+			kind := getKind(datagram)
+			return kind != kindSubmit && kind != kindDeliver && kind != kindAnnouncement
+		}
+		s.sendText(0, "instruction", 1)
+		s.sendText(0, "ignore it")
+		s.Run(4 * blockedTimeout)
+		require.Empty(t, s.readBodies(1))
+		expected := []string{"instruction", "ignore it"}
+		if s.Filter = nil; isSenderLost {
+			s.handhelds[0].Crash()
+			expected = []string{"ignore it (early)"}
+		}
+		s.Run(blockedTimeout + 2*time.Second)
+		require.Equal(t, expected, s.readBodies(1))
+	}
+}
+
+// The senders are gone, and the recipient's event loop lags, so the catch-up takes longer than blockedTimeout.
+func TestSlowCatchUpWithTheLogIsInOrderAndNeedsEachEntryOnce(t *testing.T) {
+	const entryCount, lag = 3000, 10 * time.Millisecond
+	for seed := range uint64(2) {
+		s, random := newSwarm(t, seed, 2, 3), rand.New(rand.NewPCG(seed, 628))
+		s.Isolate(mesh.HandheldID(2))
+		var expected []string
+		for index := range entryCount {
+			request := buildRequest(fmt.Sprint("notice ", index))
+			request.Urgent, expected = seed == 1, append(expected, string(request.Body))
+			s.sendRequest(index/(entryCount-10), request)
+			s.Run(time.Duration(1+random.IntN(2)) * time.Millisecond)
+		}
+		s.waitForState(s.sendText(1, "direct", 2), Stored)
+		s.Run(minCatchUpAge)
+		s.handhelds[0].Crash()
+		s.handhelds[1].Crash()
+		recipient := s.handhelds[2]
+		recipient.Environment.Processor = &mesh.ProcessorLoad{}
+		for range 1000 {
+			recipient.Environment.Processor.RecordTick(lag, time.Second)
+		}
+		countDeliveries := func() (count uint64) {
+			for _, drone := range s.drones {
+				count += drone.Environment.Counters["all_hands_deliveries"]
+			}
+			return count
+		}
+		earlierCount, startedAt := countDeliveries(), s.Now()
+		s.Connect(mesh.HandheldID(2), mesh.DroneID(0))
+		s.waitUntil("the recipient has caught up", func() bool { return recipient.Environment.Counters["message_delivered"] > entryCount })
+		require.Greater(t, s.Now()-startedAt, blockedTimeout)
+		require.Equal(t, append(expected, "direct"), s.readBodies(2))
+		require.Less(t, countDeliveries()-earlierCount, uint64(entryCount*11/10))
+	}
+}
