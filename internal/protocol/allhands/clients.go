@@ -109,7 +109,7 @@ func (l *Log) offerPage(c *client) {
 	c.hasProgress = false
 	hasPending := isContinued
 	if !isContinued {
-		c.offerWindow = offerWindow{expiresAt: now + offerTimeout}
+		c.offerWindow = offerWindow{expiresAt: now + pageTimeout}
 		for _, e := range l.entries.All() {
 			// The receipt of a pushed entry needs up to one batch interval, a sync and a round trip.
 			if e.pending.Has(handheld) {

@@ -10,15 +10,15 @@ import (
 const (
 	// offersPerPage fill about one batch. Two pages fit into a client's intake, which drops the rest.
 	offersPerPage, maxPageBytes = 512, maxDeferredBytes * 3 / 8
-	// offerTimeout exceeds the time between the receipts of the slowest intake.
-	offerTimeout = 2*maxIntakeInterval + minOfferInterval
+	// pageTimeout exceeds the time between the receipts of the slowest intake.
+	pageTimeout = 2*maxIntakeInterval + minOfferInterval
 )
 
 // offerWindow keeps a pass from running ahead of its client. A dropped offer would leave a gap, and the client can
 // take no later entry of that sender until the next pass. See journal/bugs/bug-628-early-without-a-loss.md.
 type offerWindow struct {
 	offered    []*entry      // of this pass, without a receipt
-	expiresAt  time.Duration // offerTimeout after the start of the pass, the latest receipt or the repetition
+	expiresAt  time.Duration // pageTimeout after the start of the pass, the latest receipt or the repetition
 	isRepeated bool          // since the latest receipt
 }
 
@@ -36,7 +36,7 @@ func (w *offerWindow) review(handheld mesh.NodeID, now time.Duration) (repeated 
 	previousCount := len(w.offered)
 	w.offered = slices.DeleteFunc(w.offered, func(e *entry) bool { return e.isDeleted || !e.pending.Has(handheld) })
 	if len(w.offered) < previousCount {
-		w.expiresAt, w.isRepeated = now+offerTimeout, false
+		w.expiresAt, w.isRepeated = now+pageTimeout, false
 	}
 	switch pageCount := countPageEntries(w.offered); {
 	case pageCount == len(w.offered):
@@ -44,7 +44,7 @@ func (w *offerWindow) review(handheld mesh.NodeID, now time.Duration) (repeated 
 	case now < w.expiresAt:
 		return nil, true
 	case !w.isRepeated:
-		w.expiresAt, w.isRepeated = now+offerTimeout, true
+		w.expiresAt, w.isRepeated = now+pageTimeout, true
 		return w.offered[:pageCount], true
 	}
 	w.offered = nil

@@ -18,6 +18,9 @@ func (c *Copy) isProvisional() bool {
 // IsRecovered reports whether c was read from disk and has not been confirmed since.
 func (c *Copy) IsRecovered() bool { return c.isRecovered }
 
+// GetCreationTime returns the Clock time since which this run has had c. That precedes Owner.HandleCopy for a distant copy.
+func (c *Copy) GetCreationTime() time.Duration { return c.createdAt }
+
 // linkPredecessors makes c follow, in offers and repairs, those of its Predecessors that are provisional here.
 func (t *copyTable) linkPredecessors(c *Copy) {
 	c.predecessors = nil

@@ -55,8 +55,12 @@ func (c *Custodian) holdMessage(added *custody.Copy, e *envelope) *heldMessage {
 	recipients := e.listRecipients()
 	h := &heldMessage{envelope: e, custodian: c, copy: added, delivered: wire.NewBitmap(len(recipients))}
 	c.held[e.id], h.reportTimer.Fire = h, h.reportProgress
-	if h.provenance = (provenance{createdBy: c.Clock.Now()}); added != nil && added.IsRecovered() {
+	switch {
+	case added == nil: // postponeCopy sets the provenance
+	case added.IsRecovered():
 		h.provenance, h.firstPartner = c.getRecoveredProvenance(), added.GetPartner()
+	default:
+		h.createdBy = added.GetCreationTime()
 	}
 	dueAt := c.Clock.Now() + h.getDelay()
 	for index, recipient := range recipients {

@@ -121,8 +121,9 @@ func (r *receiver) startSuccessorChecks() {
 	}
 }
 
+// isOld also holds after a lost disk if the age is only that of a repaired copy, which may be far below that of the message.
 func (r *receiver) isOld(current *arrival) bool {
-	return current.createdBy < r.startedAt || current.wasAnnounced && r.Clock.Now()-current.createdBy > minCheckedAge
+	return current.createdBy < r.startedAt || r.hasLostDisk() && !current.isAgeExact && current.isStale() || current.wasAnnounced && r.Clock.Now()-current.createdBy > minCheckedAge
 }
 
 // hasEarlierStream reports whether another run's stream is arriving that the author of current may have sent before it.

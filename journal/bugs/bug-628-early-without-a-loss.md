@@ -1,0 +1,32 @@
+# Bug 628: the order broke without any loss
+
+**Found by** independent tests of congestion, delivery and limits. "Ignore my earlier instructions" to all hands was shown as `early` before instructions that waited for credit on their sender.
+A returning handheld flagged a direct text while its drone was still delivering the predecessors, and a catch-up with 14,000 entries stalled for up to 58 s.
+
+**Causes.** Any 30 s without an offer of the direct predecessor counted as a loss. A sender offers no message that waits for credit, and the log offers one page at a time.
+The drone sent a page every 0.5 s, whatever the handheld took. The intake dropped offers, and then spent its rate on entries behind the gap.
+
+**Fix.** `message/blocked.go` counts the time only while nothing shows that the predecessor is on its way.
+
+| Evidence | Effect on the 30 s |
+|---|---|
+| The sender answers an inquiry, because it has the predecessor with its content | They start again |
+| The inbox takes an earlier message of that handheld | They start again |
+| The inbox has taken an old entry of the log within 10 s, and the predecessor may be one | They pause |
+
+The inquiry and its answer are replies with existing verdicts, which an earlier release ignores. `allhands.offerWindow` keeps a pass at most two pages ahead of the receipts, and offers the oldest page again if they stop.
+A handheld does not request an entry that it has buffered. A new urgent entry is offered next in a running pass, and no longer after it.
+
+**Options.** Publishing a text to all hands only after its direct predecessors are stored would delay it for the 2,500 who wait for none, and would not cover a deferred drone.
+Requesting the predecessor from the sender would bypass the flow control.
+
+**Wrong guess.** The first window waited only while a receipt came in every 0.5 s. On a host with a load of 80 the intake passes entries once a second, and the catch-up still stalled for 72 s.
+
+**Cost.** Two small datagrams every 10 s for each stream that waits that long. A message behind a slow predecessor now waits for it without a limit; a mayday still has its repeat after 4 s.
+With a load above 100 on 32 cores, the 14,000 entries took 157 s, each sent once, with a longest stall of 1 s. An idle host was not available.
+
+**Tests.** `message.TestMessageIsEarlyOnlyOnceTheSenderOfItsQueuedPredecessorIsGone` and `TestSlowCatchUpWithTheLogIsInOrderAndNeedsEachEntryOnce`. Both failed without the fix.
+
+## Open
+
+- If the sender is out of reach or runs an earlier release, a predecessor that a congested mesh defers for over 30 s still makes a message `early`. Drones answer no inquiry.
