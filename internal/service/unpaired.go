@@ -54,8 +54,8 @@ func (i *Inbox) notifyUnpaired(delivery message.Delivery) {
 	} else if isShownToOwner(delivery.Content) {
 		effect = "The handheld's owner has it instead."
 	}
-	text := fmt.Sprintf("%s is not paired with %s and has NOT received your message %s%s. %s",
-		strings.Join(callsigns, ", "), i.handheld.GetContact().Callsign, quoteText(delivery.Content), delivery.ID, effect)
+	text := fmt.Sprintf("%s is not paired with %s and has NOT received your message %s. %s",
+		strings.Join(callsigns, ", "), i.handheld.GetContact().Callsign, delivery.ID, effect)
 	notice := newNotice(getAuthor(delivery), "unpaired/"+delivery.ID.String(), text)
 	notice.Urgent = delivery.Urgent && !isShownToOwner(delivery.Content)
 	i.queueNotice(notice)
@@ -85,6 +85,9 @@ func (i *Inbox) buildAssigneeNotice(delivery message.Delivery) (_ message.Reques
 	callsign, isOwnPhone := strings.CutSuffix(response.AssigneeAddress, roster.PhoneSeparator+i.member.ID.String())
 	if !isOwnPhone || i.handheld.Phones.isPaired(callsign) {
 		return message.Request{}, false
+	}
+	if response.IsUpdate { // the text after its title may be private
+		response.Subject, _, _ = strings.Cut(response.Subject, ": ")
 	}
 	phone := i.handheld.GetRoster().GetPhone(i.member.ID, callsign)
 	return NewAssigneeNotice(phone, i.GetRevokedPairingID(callsign), getAuthor(delivery), cmp.Or(response.ActionID, delivery.ID.String()), response.Subject), true

@@ -48,9 +48,10 @@ func (u User) canSeeDelivery(delivery message.Delivery) bool {
 	return !isEcho || delivery.ContentType == client.ContentTypeSurvivor
 }
 
-// canSeeMessage includes the survivor reports, which the handheld sends to all its users.
+// canSeeMessage includes the survivor reports that the handheld sends to all its users.
 func (u User) canSeeMessage(status message.Status) bool {
-	isReport := status.ContentType == client.ContentTypeSurvivor && slices.Contains(status.Recipients, u.member.ID)
+	isReport := status.ContentType == client.ContentTypeSurvivor && slices.Contains(status.Recipients, u.member.ID) &&
+		u.Inbox.ListAddressees(message.Delivery{Content: status.Content}) == nil
 	return isReport || status.SenderPhone == u.Phone && !isInternal(status.Content) && !isAutomatic(status)
 }
 

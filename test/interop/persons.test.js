@@ -37,7 +37,7 @@ test("shows at a message whether the phone has it, or is not paired", async () =
   await swarm.request("/v1/handhelds/h1/phones/Ida", undefined, "DELETE");
   await sendChat(sender, "Leave the building", true);
   await expectText(sender.locator(".message", { hasText: "Leave the building" }), "NOT received by Ida");
-  await expectText(sender.locator("#banners"), "has NOT received your message “Leave the building”");
+  await expectText(sender.locator("#banners"), "has NOT received your message m-");
 });
 
 test("gives a used callsign's messages only to the same person's new phone", async () => {

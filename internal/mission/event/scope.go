@@ -111,9 +111,17 @@ type Membership struct {
 }
 
 // NewMembership returns the membership of the handheld id, which is empty if that is revoked. revokedIDs is contacts.ListRevoked().
-func NewMembership(contacts *roster.Roster, revokedIDs []mesh.NodeID, id mesh.NodeID) (m Membership) {
+func NewMembership(contacts *roster.Roster, revokedIDs []mesh.NodeID, id mesh.NodeID) Membership {
+	if contacts.GetContact(id).IsRevoked {
+		return Membership{}
+	}
+	return NewLastMembership(contacts, revokedIDs, id)
+}
+
+// NewLastMembership is NewMembership, but gives a revoked handheld the membership that it had before.
+func NewLastMembership(contacts *roster.Roster, revokedIDs []mesh.NodeID, id mesh.NodeID) (m Membership) {
 	contact := contacts.GetContact(id)
-	if contact.IsRevoked || !id.IsHandheld() {
+	if !id.IsHandheld() {
 		return m
 	}
 	m.Present = []Scope{NewHandheldScope(id)}
@@ -127,7 +135,7 @@ func NewMembership(contacts *roster.Roster, revokedIDs []mesh.NodeID, id mesh.No
 		m.Present = append(m.Present, NewTeamScope(contact.Team))
 	}
 	for _, revoked := range revokedIDs {
-		if replacement, isFound := contacts.FindReplacement(revoked); isFound && replacement == id {
+		if replacement, isFound := contacts.FindReplacement(revoked); isFound && replacement == id || contact.IsRevoked && contacts.IsPredecessor(revoked, id) {
 			m.Present = append(m.Present, NewHandheldScope(revoked))
 		}
 	}

@@ -105,6 +105,9 @@ func (f *folder) applyActions(record *Incident, roots []*event.Record, isHandled
 			Status: action.Status, Verdict: action.Verdict, Assignee: action.Assignee, AssigneeAddress: action.AssigneeAddress,
 			Text: body.Text, Operator: body.Operator, RequestDigest: body.RequestDigest, SentAt: GetValidTime(action.SentAt),
 		})
+		if body.Text != "" {
+			record.setPartReaders(action.ID.String(), f.listAnswerReaders(action, roots))
+		}
 		if action == deciding {
 			record.AssignedPosition = getValidPosition(cmp.Or(body.SenderPosition, body.Position))
 		}

@@ -212,6 +212,7 @@ func (f *folder) foldFinding(members []*member) *Incident {
 	deciding := f.applyActions(record, roots, func(deciding *event.Record) bool { return areSightingsHandled(members, !isClosure(deciding)) })
 	for _, m := range slices.SortedStableFunc(slices.Values(members), func(a, b *member) int { return cmp.Compare(a.root.Cursor, b.root.Cursor) }) {
 		record.Sightings, record.MessageIDs = append(record.Sightings, m.sighting), append(record.MessageIDs, m.root.ID.String())
+		record.setPartReaders(m.root.ID.String(), f.listReaders(m.root))
 		for _, copied := range f.copies[m.root.ID] {
 			record.RootIDs = append(record.RootIDs, copied.ID.String())
 		}

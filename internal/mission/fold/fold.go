@@ -11,7 +11,6 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/ordered"
-	"github.com/vuhara/swarmnet/internal/identity"
 	"github.com/vuhara/swarmnet/internal/mission/event"
 	"github.com/vuhara/swarmnet/internal/mission/roster"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
@@ -154,65 +153,6 @@ func getAudienceKey(root *event.Record) string {
 		return ""
 	}
 	return string(event.AppendScopes(nil, root.Scopes))
-}
-
-// listReaderScopes returns the scopes of root, and then everybody who was ever assigned to it.
-func (f *folder) listReaderScopes(root *event.Record) []event.Scope {
-	scopes := slices.Concat(root.Scopes, root.ImportedScopes)
-	for _, decision := range f.decisions[root.ID] {
-		if decision.AssigneeAddress != "" {
-			scopes = append(scopes, event.ParseScope(decision.AssigneeAddress))
-		}
-	}
-	return scopes
-}
-
-// listReaders returns the persons of this handheld who may read root. Nil means all.
-func (f *folder) listReaders(root *event.Record) []string {
-	var readers []string
-	for index, scope := range f.listReaderScopes(root) {
-		switch {
-		case !event.Intersects(f.Membership.Past, scope):
-		case scope.Kind != event.ScopePerson:
-			return nil
-		case f.ResolvePhone != nil && index < len(root.Scopes)+len(root.ImportedScopes) && scope != event.NewPersonScope(root.GetAuthor(), root.Phone):
-			readers = getUnion(readers, []string{f.ResolvePhone(root, scope.Name)})
-		default:
-			readers = getUnion(readers, []string{scope.Name})
-		}
-	}
-	if readers == nil && !root.IsAddressed { // the assignment that gives it to this handheld has not arrived
-		return []string{}
-	}
-	slices.Sort(readers)
-	return readers
-}
-
-// ListTeamDependents returns the roots among records that would get more readers if this handheld joined another team.
-func ListTeamDependents(view Viewpoint, records []*event.Record) (ids []message.ID) {
-	if slices.Contains(view.Membership.Past, event.Posts) && !slices.ContainsFunc(records, func(record *event.Record) bool { return !event.IncludesPosts(record.Scopes) }) {
-		return nil
-	}
-	f, isTeam := newFolder(view, records), func(scope event.Scope) bool { return scope.Kind == event.ScopeTeam }
-	unassigned := folder{Viewpoint: view} // the readers without the assignees decide which sightings may merge
-	for _, root := range records {
-		if !root.Has(event.Status) && root.Kind != event.KindPosition && slices.ContainsFunc(f.listReaderScopes(root), isTeam) && (unassigned.listReaders(root) != nil || f.listReaders(root) != nil) {
-			ids = append(ids, root.ID)
-		}
-	}
-	return ids
-}
-
-func mergeReaders(first, second []string) []string {
-	if first == nil || second == nil {
-		return nil
-	}
-	return slices.Sorted(slices.Values(getUnion(first, second)))
-}
-
-// HasReader reports whether phone, or the owner for "", is among the Readers of an incident.
-func HasReader(readers []string, phone string) bool {
-	return readers == nil || slices.ContainsFunc(readers, func(reader string) bool { return identity.FoldCallsign(reader) == identity.FoldCallsign(phone) })
 }
 
 func isPhoto(root *event.Record) bool {

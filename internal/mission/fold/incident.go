@@ -111,8 +111,10 @@ type Detail struct {
 	RootIDs []string `json:"root_ids,omitempty"`
 	// PersonID is the event.Event.PersonID of the sender of a mayday or an urgent message.
 	PersonID uint64 `json:"person_id,omitempty"`
-	// MaydayReaders holds, by message ID, the readers of the maydays that have fewer than the incident.
+	// MaydayReaders holds, by message ID, the readers of the maydays, sightings, edits and answers that have fewer than the incident.
 	MaydayReaders map[string][]string `json:"mayday_readers,omitempty"`
+	// MarkerEdits is set if not every reader may read the shown edit of a marker. It begins with that one, and descends.
+	MarkerEdits []MarkerEdit `json:"marker_edits,omitempty"`
 	// PositionID is the position event that gives Position or SenderPosition.
 	PositionID message.ID `json:"position_id,omitzero"`
 	// IsPositionReported is set if Position is from a position report, which a log adds to the result of the fold.

@@ -29,8 +29,37 @@ func (i *Incident) GetMarker() *client.Marker {
 	return &marker
 }
 
+// MarkerEdit is the content of one edit of a marker.
+type MarkerEdit struct {
+	ID       string           `json:"id"`
+	Sender   Sender           `json:"sender"`
+	Name     string           `json:"name,omitempty"`
+	Text     string           `json:"text,omitempty"`
+	Position *client.Position `json:"position,omitempty"`
+	At       *Point           `json:"at,omitempty"`
+	Marker   client.Marker    `json:"marker"` // without the fields above
+}
+
+func (f *folder) newMarkerEdit(edit, latest *event.Record) MarkerEdit {
+	marker := decodeBody[client.Marker](edit)
+	content := MarkerEdit{ID: edit.ID.String(), Sender: NewSender(f.Roster, &edit.Event), Name: marker.Name, Text: marker.Remarks, Position: getValidPosition(marker.Position)}
+	marker.Name, marker.Remarks, marker.Position, marker.Deleted = "", "", nil, false
+	marker.Version, marker.StaleAt, marker.Outline = int64(latest.Clock), GetValidTime(marker.StaleAt), getValidOutline(marker.Outline)
+	if content.Marker, content.At = marker, ProjectPosition(f.Roster.Origin, content.Position); latest.Has(event.End) {
+		content.Name = cmp.Or(content.Name, marker.UID)
+	}
+	return content
+}
+
+func (i *Incident) setEdit(edit MarkerEdit) {
+	i.Kind, i.Sender, i.Name, i.Text, i.Position, i.At, i.Marker = KindMarker, edit.Sender, edit.Name, edit.Text, edit.Position, edit.At, &edit.Marker
+	if edit.Marker.Outline != nil {
+		i.Kind = KindSector
+	}
+}
+
 // foldMarker returns the latest of edits. A deleted marker keeps the content of the edit before. A marker stays visible
-// to everybody who got any of its edits.
+// to everybody who got any of its edits, with the content of the latest one that each may read.
 func (f *folder) foldMarker(edits []*event.Record) *Incident {
 	latest := getLast(edits)
 	shown := latest
@@ -39,16 +68,20 @@ func (f *folder) foldMarker(edits []*event.Record) *Incident {
 			shown = edit
 		}
 	}
-	record, marker := f.newIncident(KindMarker, append([]*event.Record{shown}, slices.Clip(edits)...)...), decodeBody[client.Marker](shown)
-	record.ID, record.Name, record.Text, record.Position = MarkerPrefix+latest.Key, marker.Name, marker.Remarks, getValidPosition(marker.Position)
-	record.Marker, record.Origin, record.Cursor = &marker, latest.Origin, latest.Cursor
-	marker.Name, marker.Remarks, marker.Position, marker.Deleted = "", "", nil, false
-	marker.Version, marker.StaleAt = int64(latest.Clock), GetValidTime(marker.StaleAt)
-	if marker.Outline = getValidOutline(marker.Outline); marker.Outline != nil {
-		record.Kind = KindSector
-	}
+	record := f.newIncident(KindMarker, append([]*event.Record{shown}, slices.Clip(edits)...)...)
+	record.ID, record.Origin, record.Cursor = MarkerPrefix+latest.Key, latest.Origin, latest.Cursor
+	record.setEdit(f.newMarkerEdit(shown, latest))
 	if latest.Has(event.End) {
-		record.Name, record.State, record.EndedAt = cmp.Or(record.Name, marker.UID), StateCancelled, latest.ReceivedAt
+		record.State, record.EndedAt = StateCancelled, latest.ReceivedAt
+	}
+	record.setPartReaders(shown.ID.String(), f.listReaders(shown))
+	if record.MaydayReaders != nil {
+		for _, edit := range slices.Backward(edits) {
+			if edit == shown || !edit.Has(event.End) {
+				record.MarkerEdits = append(record.MarkerEdits, f.newMarkerEdit(edit, latest))
+				record.setPartReaders(edit.ID.String(), f.listReaders(edit))
+			}
+		}
 	}
 	return record
 }

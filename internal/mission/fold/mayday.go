@@ -237,12 +237,7 @@ func (f *folder) foldEmergency(maydays []*event.Record, cancellation *event.Reco
 		if record.locateMayday(mayday) {
 			locating, record.LocatedClock = root, root.Clock
 		}
-		if readers := f.listReaders(root); !slices.Equal(readers, record.Readers) {
-			if record.MaydayReaders == nil {
-				record.MaydayReaders = map[string][]string{}
-			}
-			record.MaydayReaders[mayday.ID] = readers
-		}
+		record.setPartReaders(mayday.ID, f.listReaders(root))
 		if mayday.RepeatedAt.After(record.RepeatedAt) {
 			record.RepeatedAt = mayday.RepeatedAt
 		}
@@ -296,26 +291,6 @@ func (i *Incident) summarizeTexts() {
 	for _, mayday := range i.Maydays {
 		i.LatestText = cmp.Or(mayday.LatestText, mayday.Text, i.LatestText)
 	}
-}
-
-// RestrictToReader returns the incident without the texts of the maydays that isReader rejects by their readers.
-func (i *Incident) RestrictToReader(isReader func(readers []string) bool) *Incident {
-	if i.MaydayReaders == nil {
-		return i
-	}
-	view := *i
-	view.Maydays = slices.Clone(i.Maydays)
-	for index, mayday := range view.Maydays {
-		if readers, isRestricted := i.MaydayReaders[mayday.ID]; isRestricted && !isReader(readers) {
-			view.Maydays[index].Text, view.Maydays[index].LatestText = "", ""
-		}
-	}
-	view.summarizeTexts()
-	if i.Briefing != nil {
-		view.Briefing = new(*i.Briefing)
-		view.Briefing.Subject = view.PrependTitle(view.Text)
-	}
-	return &view
 }
 
 // GetSharedText returns the texts that all hands have received. A response may quote no others.

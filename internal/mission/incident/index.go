@@ -151,11 +151,11 @@ func newEntry(record *fold.Incident, view fold.Viewpoint) *entry {
 		added.tieBreak = tieBreak{float32(record.Confidence), int32(record.DetectionCount), record.SentAt.UnixMilli()}
 	}
 	shared := record.RestrictToReader(func([]string) bool { return false }) // a search must not reveal a text to another reader
-	texts := appendDistinct(nil, record.Callsign, FormatTeam(record.Team), record.Name, shared.Text, record.Assignee, record.AssigneeAddress)
-	for _, taken := range record.Actions {
+	texts := appendDistinct(nil, record.Callsign, FormatTeam(record.Team), shared.Name, shared.Text, record.Assignee, record.AssigneeAddress)
+	for _, taken := range shared.Actions {
 		texts = appendDistinct(texts, taken.Text)
 	}
-	for _, seen := range record.Sightings {
+	for _, seen := range shared.Sightings {
 		texts = appendDistinct(texts, seen.Callsign, FormatTeam(seen.Team), seen.ImageName)
 	}
 	added.text = foldText(strings.Join(texts, "\x00"))

@@ -251,7 +251,7 @@ func (l *Log) visitPage(ctx context.Context, query Query, visit func([]*fold.Inc
 		for index, record := range records {
 			records[index] = restrictToReader(record, query.Reader)
 			if batch := s.batches[record.GetBatchID()]; batch != nil && batch.IncidentCount > 1 {
-				records[index] = new(*record)
+				records[index] = new(*records[index])
 				records[index].Batch = batch
 			}
 		}
@@ -404,11 +404,17 @@ func (l *Log) ListClusters(ctx context.Context, query Query, cellSideM float64) 
 	return clusters, omittedCount, err
 }
 
-// ReadClusters returns the incident of each Cluster.ID, or nil in place of one that no longer exists.
+// ReadClusters returns the incident of each Cluster.ID as the owner reads it, or nil in place of one that no longer exists.
 func (l *Log) ReadClusters(ctx context.Context, clusters []Cluster) ([]*fold.Incident, error) {
 	ids := make([]string, len(clusters))
 	for index, cluster := range clusters {
 		ids[index] = cluster.ID
 	}
-	return l.readIncidents(ctx, ids)
+	records, err := l.readIncidents(ctx, ids)
+	for index, record := range records {
+		if record != nil {
+			records[index] = restrictToReader(record, "")
+		}
+	}
+	return records, err
 }

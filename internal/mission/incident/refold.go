@@ -38,8 +38,8 @@ type refold struct {
 
 func (l *Log) refreshViewpoint() {
 	if contacts := l.handheld.GetRoster(); l.viewpoint.Roster != contacts {
-		self := l.handheld.GetContact().ID
-		l.viewpoint = fold.Viewpoint{Roster: contacts, Self: self, Membership: event.NewMembership(contacts, contacts.ListRevoked(), self), ResolvePhone: l.resolvePhone}
+		l.viewpoint = fold.NewViewpoint(contacts, l.handheld.GetContact().ID)
+		l.viewpoint.ResolvePhone = l.resolvePhone
 	}
 }
 
@@ -76,7 +76,7 @@ func (l *Log) refoldChanges(ctx context.Context, changes []replica.Change) error
 	return nil
 }
 
-// refoldTeamDependents runs after the start and after each move to another team, which may give stored roots more readers.
+// refoldTeamDependents runs after the start and after each move to another team, which may change the readers of stored roots.
 func (l *Log) refoldTeamDependents(ctx context.Context) error {
 	r := l.beginRefold(ctx)
 	scopes := r.viewpoint.Membership.Past

@@ -210,20 +210,38 @@ func addressResponse(contacts *roster.Roster, self mesh.NodeID, records []*fold.
 			addresses = appendDistinct(addresses, taken.AssigneeAddress)
 		}
 	}
-	request := message.Request{Recipients: []mesh.NodeID{self}}
 	for _, sender := range senders {
-		addresses = appendDistinct(addresses, sender.SenderID.String())
+		addresses = appendDistinct(addresses, cmp.Or(sender.Address, sender.SenderID.String()))
 		for _, team := range []string{sender.Team, contacts.GetContact(sender.SenderID).Team} {
 			if team != "" {
 				addresses = appendDistinct(addresses, client.AddressTeamPrefix+team)
 			}
 		}
-		if records[0].Kind == fold.KindSurvivor { // their maps show the finding
-			request.Recipients = append(request.Recipients, contacts.ListFormerTeamMates(sender.SenderID)...)
+	}
+	return addressScopes(contacts, self, slices.DeleteFunc(addresses, func(address string) bool { return address == "" }))
+}
+
+// addressScopes returns a request for self and addresses, which event.ParseScope reads. On a handheld that no group
+// includes, only the addressed persons read it.
+func addressScopes(contacts *roster.Roster, self mesh.NodeID, addresses []string) message.Request {
+	request := message.Request{Recipients: []mesh.NodeID{self}, Groups: addresses}
+	var persons []message.Phone
+	for _, address := range addresses {
+		scope := event.ParseScope(address)
+		for _, id := range event.ListMembers(contacts, scope) {
+			if scope.Kind == event.ScopePerson {
+				persons = appendDistinct(persons, message.Phone{Handheld: id, Callsign: scope.Name})
+			} else {
+				request.Recipients = append(request.Recipients, id)
+			}
 		}
 	}
-	for _, address := range slices.DeleteFunc(addresses, func(address string) bool { return address == "" }) {
-		request.Groups, request.Recipients = append(request.Groups, address), append(request.Recipients, event.ListMembers(contacts, event.ParseScope(address))...)
+	for _, person := range slices.DeleteFunc(persons, func(person message.Phone) bool {
+		return slices.Contains(request.Recipients, person.Handheld) || !contacts.IsEnrolled(person.Handheld)
+	}) {
+		if len(request.RecipientPhones) < message.MaxRecipientPhones { // a repair brings it to the others
+			request.Recipients, request.RecipientPhones = append(request.Recipients, person.Handheld), append(request.RecipientPhones, person)
+		}
 	}
 	request.Recipients = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(request.Recipients))), func(id mesh.NodeID) bool { return !contacts.IsEnrolled(id) })
 	return request

@@ -271,7 +271,7 @@ func (l *Log) writeChanges(ctx context.Context) {
 	}
 }
 
-// ReadPicture returns the JPEG that a fold.Person.Picture names, or the picture of an urgent photo, if reader may see its incident.
+// ReadPicture returns the JPEG that a fold.Person.Picture names, or the picture of an urgent photo, if reader may read its root.
 func (l *Log) ReadPicture(ctx context.Context, reader, id string) ([]byte, error) {
 	rootID, index := id, 0
 	if _, err := message.ParseID(id); err != nil {
@@ -279,8 +279,12 @@ func (l *Log) ReadPicture(ctx context.Context, reader, id string) ([]byte, error
 		rootID = id[:max(0, separator)]
 		index, _ = strconv.Atoi(id[separator+1:]) // an invalid ID names no incident
 	}
-	if _, err := l.GetIncident(ctx, reader, rootID); err != nil {
+	record, err := l.GetIncident(ctx, reader, rootID)
+	if err != nil {
 		return nil, err
+	}
+	if !fold.HasReader(record.MaydayReaders[rootID], reader) {
+		return nil, fmt.Errorf("picture %q %w", id, service.ErrNotFound)
 	}
 	root, err := l.readRoot(ctx, rootID)
 	if err != nil {

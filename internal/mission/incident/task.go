@@ -14,7 +14,6 @@ import (
 	"unicode/utf8"
 
 	"github.com/vuhara/swarmnet/client"
-	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/mission/event"
 	"github.com/vuhara/swarmnet/internal/mission/fold"
 	"github.com/vuhara/swarmnet/internal/mission/replica"
@@ -144,13 +143,7 @@ func validateOperator(operator string) error {
 
 // addressGroups returns a request for this handheld, the command posts and addresses.
 func (l *Log) addressGroups(addresses ...string) message.Request {
-	contacts := l.handheld.GetRoster()
-	request := message.Request{Recipients: []mesh.NodeID{l.handheld.GetContact().ID}, Groups: append([]string{client.AddressCommandPost}, addresses...)}
-	for _, address := range request.Groups {
-		request.Recipients = append(request.Recipients, event.ListMembers(contacts, event.ParseScope(address))...)
-	}
-	request.Recipients = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(request.Recipients))), func(id mesh.NodeID) bool { return !contacts.IsEnrolled(id) })
-	return request
+	return addressScopes(l.handheld.GetRoster(), l.handheld.GetContact().ID, append([]string{client.AddressCommandPost}, addresses...))
 }
 
 // sendTaskChange gives every step of a task the same audience, so that whoever has the assignment also gets its end.

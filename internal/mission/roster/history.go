@@ -25,14 +25,6 @@ func (r *Roster) ListFormerMembers(team string) []mesh.NodeID {
 	return members
 }
 
-// ListFormerTeamMates returns the handhelds that were ever in a team that id was ever in. Some may be revoked.
-func (r *Roster) ListFormerTeamMates(id mesh.NodeID) (mates []mesh.NodeID) {
-	for _, team := range append(slices.Clip(r.teamHistory[id]), r.GetContact(id).Team) {
-		mates = append(mates, r.ListFormerMembers(team)...)
-	}
-	return mates
-}
-
 // CountTeamChanges returns the number of moves between teams. A roster with fewer than another is outdated.
 func (r *Roster) CountTeamChanges() (count int) {
 	for _, teams := range r.teamHistory {

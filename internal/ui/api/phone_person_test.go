@@ -57,6 +57,20 @@ func TestUsedCallsignIsNeverGivenToAnotherPerson(t *testing.T) {
 	require.Equal(t, []string{"h3: before", "h3: in transit"}, listInbox(t, f.connectPhone(f.replacePhone("h0", callsign))))
 }
 
+func TestPrivateReportIsInNoOtherPersonsSentList(t *testing.T) {
+	f := newFixture(t, inprocess.Options{})
+	anna, carl := f.connectPhone(f.pairPhone("h0", "Anna")), f.connectPhone(f.pairPhone("h0", "Carl"))
+	report := client.Content{ContentType: client.ContentTypeSurvivor, Data: []byte(`{"job_id":"private","detection_count":1,"confidence":0.9}`)}
+	sent := deliverContent(t, anna, f.pairPhone("h0", "Bob").Address, report)
+	for _, other := range []*client.Handheld{carl, f.Connect(inprocess.Alpha1)} {
+		listed, err := other.ListMessages(t.Context(), 10)
+		require.NoError(t, err)
+		require.Empty(t, listed)
+		_, err = other.GetMessage(t.Context(), sent.ID)
+		require.Error(t, err)
+	}
+}
+
 func TestCallsignOfDotsCanBeRevoked(t *testing.T) {
 	f := newFixture(t, inprocess.Options{})
 	pairing := f.pairPhone("h0", "..")
@@ -77,7 +91,9 @@ func TestStatusOfAMessageFollowsItsPhone(t *testing.T) {
 	later := deliverContent(t, sender, "maria@h0", client.Content{Text: "Leave the building", Urgent: true})
 	awaitPhoneState(t, sender, unfetched.ID, "Maria@h0", client.PhoneNotPaired)
 	require.Contains(t, awaitPhoneState(t, sender, later.ID, "maria@h0", client.PhoneNotPaired).Explanation, "has NOT received it")
-	require.Contains(t, awaitText(t, sender, "maria"), "“Leave the building”")
+	notice := awaitText(t, sender, "maria")
+	require.Contains(t, notice, later.ID)
+	require.NotContains(t, notice, "Leave the building")
 
 	f.Restart()
 	sender = f.Connect(inprocess.Bravo1)

@@ -52,6 +52,8 @@ type root struct {
 	secret    string   // occurs in its body, and in no other event
 	isCancel  bool
 	isMayday  bool
+	// hasDefaultAudience is set for a report without addresses, which every person of its handheld reads.
+	hasDefaultAudience bool
 	// knownIDs holds, for a cancellation, the maydays of its person that the handheld showed.
 	knownIDs []string
 }
@@ -205,7 +207,7 @@ func (h *history) sendRoot(sender *commandPost, phone string, payload any, secre
 		}
 	}
 	sent.id = event.ParseIDs(h.send(sender, phone, payload, addresses...))[0]
-	if addresses == nil {
+	if sent.hasDefaultAudience = addresses == nil; sent.hasDefaultAudience {
 		sent.addresses = []string{client.AddressCommandPost, client.AddressTeamPrefix + sender.GetContact().Team}
 	}
 	h.roots = append(h.roots, sent)
@@ -774,9 +776,8 @@ func (o *oracle) checkPrivacy(p *commandPost) {
 					isPerson := address[0] == 'h' || strings.Contains(address, "@")
 					return o.isMember(p.self, address, true) && (!isPerson || strings.HasPrefix(address, "Ana@") == (phone == "Ana"))
 				})
-				// A marker stays visible to everybody who got one of its edits, and a finding to everybody who has one of its sightings.
-				isShared := isEntitled && (record.Kind == event.KindMarker || record.Kind == event.KindSighting)
-				require.True(o.t, mayRead || isShared || !bytes.Contains(view, []byte(sent.secret)), "%q of %s reads %s", phone, p.self, o.describe(p, &fold.Incident{MessageIDs: []string{sent.id.String()}}))
+				isOwnReport := record.Kind == event.KindSighting && sent.hasDefaultAudience && o.isMember(p.self, record.GetAddress(), true)
+				require.True(o.t, mayRead || isOwnReport || !bytes.Contains(view, []byte(sent.secret)), "%q of %s reads %s", phone, p.self, o.describe(p, &fold.Incident{MessageIDs: []string{sent.id.String()}}))
 			}
 		}
 	}

@@ -1,0 +1,107 @@
+package console
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/mission/fold"
+	"github.com/vuhara/swarmnet/internal/mission/incident"
+)
+
+// requireReaders checks which of the owner and the phones Ana and Ben of p read text.
+func requireReaders(p *commandPost, text string, expected ...string) {
+	p.t.Helper()
+	var readers []string
+	for _, phone := range []string{"", "Ana", "Ben"} {
+		if canReadText(p, phone, text) {
+			readers = append(readers, phone)
+		}
+	}
+	require.Equal(p.t, expected, readers, "the readers of %q on %s", text, p.self)
+}
+
+func (m *mission) assignWithText(id, assignee, text string) {
+	_, err := m.nodes[0].log.Respond(m.t.Context(), incident.ResponseRequest{Incident: id, Status: client.ResponseAssigned, Assignee: &assignee, Text: text}, "")
+	require.NoError(m.t, err)
+	m.deliverAll()
+}
+
+func TestRevocationKeepsTheReadersOfPrivateIncidents(t *testing.T) {
+	runMission(t, func(m *mission) {
+		p := m.nodes[1]
+		id := m.send(p, "Ana", client.Mayday{Text: privateText}, client.AddressCommandPost)
+		m.send(p, "", "for the south", "team:south")
+		m.deliverAll()
+		m.assignWithText(id, "team:south", "")
+		m.revoke(1)
+		for range 2 {
+			waitUntilIdle()
+			requireReaders(p, privateText, "Ana")
+			requireReaders(p, "for the south", "")
+			m.restart(p)
+		}
+	})
+}
+
+func TestFormerTeamGivesNoReaderToTheTextOfOnePerson(t *testing.T) {
+	runMission(t, func(m *mission) {
+		p := m.nodes[3]
+		m.moveRescuer(2, "south")
+		m.send(p, "Ana", "as a member", "team:south", client.AddressCommandPost)
+		m.deliverAll()
+		m.moveRescuer(3, "east")
+		ownID := m.send(p, "Ana", client.Mayday{Text: "assigned to the former team"}, client.AddressCommandPost)
+		m.send(p, "Ana", "sent to the former team", "team:south")
+		m.send(m.nodes[1], "", "named beside the former team", "team:south", "Ben@h3")
+		otherID := m.send(m.nodes[1], "", "assigned from the former team", "team:south", client.AddressCommandPost)
+		m.deliverAll()
+		m.assignWithText(ownID, "team:south", "")
+		m.assignWithText(otherID, "Ben@h3", "")
+		requireReaders(p, "as a member", "", "Ana", "Ben")
+		requireReaders(p, "assigned to the former team", "Ana")
+		requireReaders(p, "sent to the former team", "Ana")
+		requireReaders(p, "named beside the former team", "Ben")
+		requireReaders(p, "assigned from the former team", "Ben")
+	})
+}
+
+func TestOnlyTheAssignedPersonOfAHandheldReadsTheAnswer(t *testing.T) {
+	runMission(t, func(m *mission) {
+		id := m.send(m.nodes[1], "", client.Mayday{Text: "trapped"}, client.AddressCommandPost, "Ben@h3")
+		m.deliverAll()
+		m.assignWithText(id, "Ana@h3", "bring insulin")
+		requireReaders(m.nodes[3], "trapped", "Ana", "Ben")
+		requireReaders(m.nodes[3], "bring insulin", "Ana")
+	})
+}
+
+func TestAnswerToALaterFindingSkipsFormerTeamMates(t *testing.T) {
+	runMission(t, func(m *mission) {
+		m.moveRescuer(2, m.nodes[1].GetContact().Team)
+		m.moveRescuer(2, "east")
+		id := m.send(m.nodes[1], "", newReport("job", getPositionEast(10, 2)), client.AddressCommandPost)
+		m.deliverAll()
+		m.assignWithText(id, "h3", "use the side door")
+		requireReaders(m.nodes[3], "use the side door", "")
+		m.requireTextNotSent(m.nodes[2], "use the side door")
+	})
+}
+
+func TestEachPersonReadsOnlyTheirOwnEditsOfAMarker(t *testing.T) {
+	runMission(t, func(m *mission) {
+		p, position := m.nodes[3], getPositionEast(10, 0)
+		m.send(m.nodes[1], "", client.Marker{UID: "store", Position: position, Remarks: "first edit"}, "Ben@h3")
+		m.send(m.nodes[1], "", client.Marker{UID: "store", Position: position, Remarks: "second edit"}, "Ana@h3")
+		m.send(m.nodes[1], "", client.Marker{UID: "store", Deleted: true}, "team:south")
+		m.deliverAll()
+		requireReaders(p, "first edit", "Ben")
+		requireReaders(p, "second edit", "Ana")
+		shown := listAllIncidents(p, "")
+		require.Len(t, shown, 1)
+		require.Equal(t, fold.StateCancelled, shown[0].State)
+		require.Nil(t, shown[0].Position)
+		require.Empty(t, p.listIncidents("q=second"))
+	})
+}

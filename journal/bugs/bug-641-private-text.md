@@ -1,0 +1,28 @@
+# Bug 641: private text reached the wrong person
+
+**Found by** independent tests of access, administration, connectors and the mission log. On a revoked handheld, every person read every private mayday.
+Seven other paths showed a text to the other persons of a shared handheld, or to former team mates.
+
+| Path | Cause | Fix |
+|---|---|---|
+| Revoked handheld | Its membership was empty, and `listReaders` returned nil, which means all, when no scope matched | The fold uses the last membership. `listReaders` starts from nobody, and returns all only for a group |
+| Former team | A team that the handheld had left counted like its present one | It counts only if the event came to the handheld as a member, or if no person explains why the handheld has it |
+| Assignment to a phone | The response named no person, so every inbox of that handheld showed it | `addressScopes` names the persons of each handheld that no group includes, for responses, tasks and sectors |
+| Answers to findings | They went to everybody who had ever shared a team with the sender | Removed. A repair brings those the status |
+| Marker edits, answers, sightings | An incident has the readers of all its roots, and only maydays' texts were restricted further | `RestrictToReader` covers each part, also in searches, grouped listings, TAK's clusters and pictures |
+| Notices | They quoted 80 characters, and their author, the owner, reads an urgent one | They name the message's ID, or an update's title |
+| Sent list | Any report to the own handheld was shown to all its persons | It asks `ListAddressees`, as the inbox does |
+
+**Options.** Storing the handheld's teams with each event would decide former teams exactly, but says nothing about stored events, and a repair would give a restored disk another answer.
+The rule that was chosen errs toward fewer readers: a root that came by repair, and is also assigned to one person, is lost to the handheld's other persons when it leaves the team.
+
+**Cost.** A former team mate learns a finding's status from its next repair, and not from a message. A stored incident has the optional field `marker_edits`, and `mayday_readers` has further keys. No packet changes.
+
+**Tests.** The five of `console/readers_test.go`, `api.TestPrivateReportIsInNoOtherPersonsSentList` and `TestStatusOfAMessageFollowsItsPhone`, which required the quotation and now forbids it.
+The oracle of `TestRandomHistoriesConverge` no longer exempts markers and findings from its search for private words.
+
+## Open
+
+- A post that has not heard of a move still sends an assigned team's private text to the former member. It cannot know better, and waiting for a newer roster would delay every assignment.
+- The readers of one mayday or sighting of an incident see the position that another one gives it.
+- There are two deciding functions: `fold.listReaders` for events, and `Inbox.ListAddressees` for messages.
