@@ -66,7 +66,7 @@ func (s *coverageSender) recoverFlag(jobID string) {
 func (s *coverageSender) recoverDueJob(status job.Status, then func()) {
 	var note []byte
 	disk := s.handheld.member.Store
-	disk.Prefetch(func() { note, _ = readNote(status.ID, disk.Get) }, func() { // a footprint that is sent twice adds no ground
+	disk.Prefetch(func() { note, _ = s.handheld.Jobs.readNote(status.ID, disk.Get) }, func() { // a footprint that is sent twice adds no ground
 		if note == nil {
 			s.addJob(status)
 		}

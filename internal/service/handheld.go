@@ -69,7 +69,7 @@ func newHandheld(service *Service, member Member) *Handheld {
 	base := component{h, service, &h.member}
 	h.Submitter, h.Reports, h.Records = &Submitter{component: base}, &Reporter{component: base}, &RecordStore{base}
 	h.Submitter.swarmWindow = swarmWindow{roomFreed: make(chan struct{}, 1), pending: map[job.ID]bool{}}
-	h.Jobs = &JobTable{component: base, dueKeys: map[string]bool{}, waiters: waiterSet{}}
+	h.Jobs = &JobTable{component: base, dueKeys: map[string]bool{}, noteBits: map[uint64]uint64{}, waiters: waiterSet{}}
 	h.Outbox, h.Inbox = &Outbox{component: base, waiters: waiterSet{}}, &Inbox{component: base, waiters: waiterSet{}}
 	h.Attachments = &AttachmentStore{component: base, waiters: waiterSet{}}
 	h.Phones, h.Guests = &PhoneRegistry{component: base}, &GuestTable{component: base}

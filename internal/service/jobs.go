@@ -39,7 +39,9 @@ func (j undecidedJob) getRefusalTime() time.Time {
 type JobTable struct {
 	component
 	// dueKeys holds the idempotency keys of the jobs that have the flag of duePrefix.
-	dueKeys   map[string]bool
+	dueKeys map[string]bool
+	// noteBits has a bit for each job of this run that may have a note.
+	noteBits  map[uint64]uint64
 	undecided sync.Map // of undecidedJob, by job ID
 	waiters   waiterSet
 	// frameFindings holds the records of frameFindingPrefix: a client.Finding, by job ID.

@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -194,6 +195,8 @@ func (o *Outbox) prepareEvent(request message.Request, options replica.Options) 
 	options.Origin = ParseOrigin(request.IdempotencyKey)
 	if request.ContentType == client.ContentTypeMayday {
 		options.SenderStart = o.handheld.Positions.getReportedPosition(request.SenderPhone)
+		var mayday client.Mayday // a second mayday joins the incident of the first, but a second cancellation could end a later one
+		request.MayDuplicate = json.Unmarshal(request.Body, &mayday) != nil || !mayday.Cancel
 	}
 	prepared, err := o.handheld.Log.replica.Prepare(request, options)
 	if err != nil && request.ContentType == client.ContentTypeMayday {

@@ -128,8 +128,14 @@ func newJob(status job.Status, note []byte) Job {
 	return described
 }
 
+// locateNoteBit returns the position of id in JobTable.noteBits.
+func locateNoteBit(id job.ID) (word, bit uint64) { return id.Sequence / 64, 1 << (id.Sequence % 64) }
+
 // readNote returns nil for a job without a note, or whose note is lost. get is a method of store.Store.
-func readNote(id job.ID, get func(key string) ([]byte, error)) ([]byte, error) {
+func (t *JobTable) readNote(id job.ID, get func(key string) ([]byte, error)) ([]byte, error) {
+	if word, bit := locateNoteBit(id); id.Requester == t.member.Environment.Self && t.noteBits[word]&bit == 0 {
+		return nil, nil // so the outcome of a new job waits for no read
+	}
 	note, err := get(getNoteKey(id))
 	if errors.Is(err, store.ErrUnreadable) {
 		return nil, err
@@ -139,19 +145,19 @@ func readNote(id job.ID, get func(key string) ([]byte, error)) ([]byte, error) {
 
 // describeJob reads the job's latest note on the loop.
 func (t *JobTable) describeJob(status job.Status) (Job, error) {
-	return readJob(status, t.member.Store.Get)
+	return t.readJob(status, t.member.Store.Get)
 }
 
 // describeSyncedJob is describeJob for a client, who must see no note that a power loss could take back.
 func (t *JobTable) describeSyncedJob(status job.Status) (Job, error) {
-	return readJob(status, t.member.Store.GetSynced)
+	return t.readJob(status, t.member.Store.GetSynced)
 }
 
 // readJob reads no note for an open job, unless that was migrated.
-func readJob(status job.Status, get func(key string) ([]byte, error)) (_ Job, err error) {
+func (t *JobTable) readJob(status job.Status, get func(key string) ([]byte, error)) (_ Job, err error) {
 	var note []byte
 	if status.State.IsFinal() || len(status.Annotation) == 0 {
-		note, err = readNote(status.ID, get)
+		note, err = t.readNote(status.ID, get)
 	}
 	return newJob(status, note), err
 }
@@ -172,7 +178,7 @@ func (t *JobTable) updateNote(id job.ID, change func(*Note), then func()) {
 func (t *JobTable) tryUpdateNote(id job.ID, change func(*Note), done func(error)) {
 	var stored []byte
 	var readErr error
-	t.member.Store.Prefetch(func() { stored, readErr = readNote(id, t.member.Store.Get) }, func() {
+	t.member.Store.Prefetch(func() { stored, readErr = t.readNote(id, t.member.Store.Get) }, func() {
 		if readErr != nil {
 			done(readErr)
 			return
@@ -180,6 +186,9 @@ func (t *JobTable) tryUpdateNote(id job.ID, change func(*Note), done func(error)
 		var note Note
 		_ = json.Unmarshal(stored, &note) // most jobs have none
 		change(&note)
+		if word, bit := locateNoteBit(id); id.Requester == t.member.Environment.Self {
+			t.noteBits[word] |= bit
+		}
 		t.member.Store.Write(done, store.Operation{Key: getNoteKey(id), Value: encodeRecord(note), Archive: true, UseReserve: true})
 	})
 }

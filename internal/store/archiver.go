@@ -127,7 +127,7 @@ func (a *archiver) planMove() (work, done func()) {
 	return work, func() {
 		e.log.ReleaseItems(items, generation)
 		e.config.Counters["store_archived_records"] += uint64(len(items))
-		e.prefetcher.discardOutdated(items)
+		e.reads.discardOutdated(items)
 		e.space.archiveUsage = archiveUsage
 		e.space.recordSample(freeBytes)
 		a.isRunning, a.hasMoreWork = false, a.hasMoreWork || hasCompacted

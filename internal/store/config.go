@@ -18,6 +18,9 @@ type Scheduler interface {
 	After(delay time.Duration, callback func())
 	// Offload runs work off the event loop and then calls done on it.
 	Offload(work, done func())
+	// OffloadRead is Offload for a read of the disk, which first blocks the loop for up to timeout. If work ends
+	// meanwhile, it returns true and does not call done.
+	OffloadRead(work, done func(), timeout time.Duration) (hasEnded bool)
 }
 
 // Config holds the dependencies and limits of an Engine. A zero limit selects its default.
@@ -49,9 +52,9 @@ const (
 	DefaultArchiveInterval = 30 * time.Second
 )
 
-// MaxOffloadCount bounds the calls of Scheduler.Offload that an Engine has in flight: one each for the log,
-// the archive, the background check and prefetching.
-const MaxOffloadCount = 4
+// MaxOffloadCount bounds the offloaded calls that an Engine has in flight: one each for the log, the archive and the
+// background check, and the reads. Only a stalled disk has more than one of those.
+const MaxOffloadCount = 3 + maxReadWorkerCount
 
 func (c Config) applyDefaults() Config {
 	c.CapacityBytes = cmp.Or(c.CapacityBytes, DefaultCapacityBytes)

@@ -25,6 +25,7 @@ type Engine struct {
 	committer  committer
 	archiver   archiver
 	prefetcher prefetcher
+	reads      readScheduler
 	monitor    monitor
 	isClosed   bool
 	// isBlocking is set during WriteBlocking, which leaves the callbacks of other writes in deferredWrites.
@@ -37,6 +38,7 @@ type Engine struct {
 func Open(config Config) (*Engine, error) {
 	e := &Engine{config: config.applyDefaults(), queue: writeQueue{latest: map[string]*wal.Item{}}}
 	e.space.engine, e.committer.engine, e.archiver.engine, e.prefetcher.engine, e.monitor.engine = e, e, e, e, e
+	e.reads = readScheduler{engine: e, byID: map[readID]*archiveRead{}}
 	salvaging := files.WithSalvage(config.FileSystem, &e.monitor.readFailureCount)
 	e.meter, e.committer.probeDisk = &meteredFileSystem{System: salvaging}, salvaging.ProbeDisk
 	err := e.recoverFiles()

@@ -14,8 +14,8 @@ const (
 	// of the log. Every checksPerArchiveFile checks it verifies one file of the archive.
 	checkInterval        = time.Second
 	checksPerArchiveFile = 10
-	// stallThreshold is the sync delay above which the disk counts as stalled.
-	stallThreshold = 500 * time.Millisecond
+	// stallThreshold is the duration of a sync or a read above which the disk counts as stalled. The stall of a read counts for stallLifetime.
+	stallThreshold, stallLifetime = 500 * time.Millisecond, 10 * time.Second
 	// incidentLifetime is how long GetFault shows a failed read, or damage that cost no record.
 	incidentLifetime = time.Minute
 )
@@ -29,6 +29,8 @@ type monitor struct {
 	archiveIncidentCount  uint64
 	readFailureCount      atomic.Uint64 // since the previous observeDamage
 	incidentEnd           time.Duration
+	// epochDuration is the time that the event loop has run since the start of the meter's read epoch, up to observedAt.
+	epochDuration, observedAt, readStallEnd time.Duration
 }
 
 func (m *monitor) scheduleCheck() { m.engine.config.Scheduler.After(checkInterval, m.runCheck) }
@@ -58,6 +60,7 @@ func (m *monitor) runCheck() {
 		scrub.Complete(scrubErr)
 		e.space.recordSample(freeBytes)
 		m.observeDamage()
+		e.reads.trimLate()
 		e.archiver.moveIfDue()
 		e.log.RetryLargeSegment()
 		e.repeatPostponed()
@@ -71,9 +74,24 @@ func (m *monitor) recordIncident() {
 	m.incidentEnd = m.engine.config.Scheduler.Now() + incidentLifetime
 }
 
+func (m *monitor) recordReadStall() { m.readStallEnd = m.engine.config.Scheduler.Now() + stallLifetime }
+
+// observeReads starts a new epoch once the reads of the previous one have ended, so a long epoch shows a stalled read on any goroutine.
+func (m *monitor) observeReads() {
+	meter, now := m.engine.meter, m.engine.config.Scheduler.Now()
+	m.epochDuration, m.observedAt = m.epochDuration+min(now-m.observedAt, stallThreshold/2), now // a pause is no stall
+	if meter.readCounts[(meter.readEpoch.Load()+1)%2].Load() == 0 {
+		meter.readEpoch.Add(1)
+		m.epochDuration = 0
+	} else if m.epochDuration > stallThreshold {
+		m.recordReadStall()
+	}
+}
+
 // observeDamage takes note of what reads on other goroutines have found.
 func (m *monitor) observeDamage() {
 	e := m.engine
+	m.observeReads()
 	if m.readFailureCount.Load() > 0 {
 		m.readFailureCount.Store(0)
 		m.recordIncident()
@@ -99,6 +117,8 @@ func (m *monitor) describeCondition() string {
 		return "the disk is full"
 	case e.GetSyncDelay() > stallThreshold:
 		return "the disk is stalled: a sync takes more than 0.5 s"
+	case e.config.Scheduler.Now() < m.readStallEnd:
+		return "the disk is stalled: a read takes more than 0.5 s"
 	case errors.Is(e.archiver.err, files.ErrNoSpace):
 		return "the disk is nearly full"
 	case e.archiver.err != nil:

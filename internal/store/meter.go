@@ -7,10 +7,13 @@ import (
 	"github.com/vuhara/swarmnet/internal/store/files"
 )
 
-// meteredFileSystem counts every sync and written byte of a store.
+// meteredFileSystem counts every sync and written byte of a store, and its reads in flight.
 type meteredFileSystem struct {
 	files.System
 	syncCount, writtenBytes atomic.Uint64
+	// A read counts in the element of readCounts that readEpoch selects at its start; see monitor.observeReads.
+	readCounts [2]atomic.Int64
+	readEpoch  atomic.Uint32
 }
 
 // moveCounts adds the counts since the previous call to counters.
@@ -35,6 +38,13 @@ func (m *meteredFileSystem) Open(name string) (files.File, error) {
 type meteredFile struct {
 	files.File
 	meter *meteredFileSystem
+}
+
+func (f meteredFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	count := &f.meter.readCounts[f.meter.readEpoch.Load()%2]
+	count.Add(1)
+	defer count.Add(-1)
+	return f.File.ReadAt(buffer, offset)
 }
 
 func (f meteredFile) WriteAt(data []byte, offset int64) (int, error) {

@@ -4,9 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
-
-	"github.com/vuhara/swarmnet/internal/store/wal"
 )
 
 // errNotLoaded is what Get returns to a probe for a value that is only on disk.
@@ -15,24 +12,17 @@ var errNotLoaded = fmt.Errorf("%w in memory", ErrNotFound)
 // prefetch is one call of Prefetch.
 type prefetch struct {
 	probe, done func()
-	values      map[string]*loadedValue
-	missing     []*loadedValue // what the latest probe could not get
+	values      map[string]readResult
+	missing     []*archiveRead // what the latest probe could not get
 	isProbing   bool
 	outer       *prefetch // whose done has called Prefetch, during that call
 }
 
-// loadedValue is the result of a read outside the event loop.
-type loadedValue struct {
-	key   string
-	value []byte
-	err   error
-}
-
-// prefetcher reads the archive for Prefetch. One batch of reads is in flight at a time.
+// prefetcher runs the probes of Prefetch, and resumes each when the readScheduler has the values that it misses.
 type prefetcher struct {
-	engine           *Engine
-	running          *prefetch // during its probe and done
-	loading, waiting []*prefetch
+	engine  *Engine
+	running *prefetch // during its probe and done
+	waiting []*prefetch
 }
 
 // Prefetch implements Store.
@@ -43,7 +33,7 @@ func (e *Engine) Prefetch(probe, done func()) {
 	}
 	e.prefetcher.runProbe(p)
 	p.outer = nil
-	e.prefetcher.startLoading()
+	e.reads.startWorker()
 }
 
 // runProbe finishes p, or makes it wait for the values that its probe misses.
@@ -60,54 +50,62 @@ func (f *prefetcher) runProbe(p *prefetch) {
 	}
 }
 
-func (f *prefetcher) startLoading() {
-	if len(f.loading) > 0 || len(f.waiting) == 0 {
-		return
-	}
-	batch := f.waiting
-	f.loading, f.waiting = batch, nil
-	f.engine.offloadWork(func() {
-		for _, p := range batch {
-			for _, loaded := range p.missing {
-				loaded.value, loaded.err = f.engine.readArchived(loaded.key)
+// resumeWaiting repeats the probes whose reads have all ended or timed out, in their order.
+func (f *prefetcher) resumeWaiting() {
+	var ready []*prefetch
+	f.waiting = slices.DeleteFunc(f.waiting, func(p *prefetch) bool {
+		isReady := !slices.ContainsFunc(p.missing, (*archiveRead).isAwaited)
+		if isReady {
+			ready = append(ready, p)
+		}
+		return isReady
+	})
+	for _, p := range ready {
+		for _, read := range p.missing {
+			if p.values[read.id.key] = read.getResult(); read.isOutdated {
+				delete(p.values, read.id.key)
 			}
 		}
-	}, func() {
-		for _, p := range batch {
-			f.runProbe(p)
-		}
-		f.loading = nil
-		f.startLoading()
-	})
+		f.runProbe(p)
+	}
 }
 
 // getArchived returns the archive's value of key, from the running prefetch if possible.
 func (f *prefetcher) getArchived(key string) ([]byte, error) {
-	if p := f.running; p != nil {
-		for owner := p; owner != nil; owner = owner.outer {
-			if loaded := owner.values[key]; loaded != nil {
-				return loaded.value, loaded.err
-			}
-		}
-		if p.isProbing {
-			if p.values == nil {
-				p.values = map[string]*loadedValue{}
-			}
-			p.values[key] = &loadedValue{key: key, err: errNotLoaded}
-			p.missing = append(p.missing, p.values[key])
-			return nil, errNotLoaded
+	p := f.running
+	for owner := p; owner != nil; owner = owner.outer {
+		if result, isLoaded := owner.values[key]; isLoaded {
+			return result.value, result.err
 		}
 	}
-	f.engine.config.Counters["store_blocking_reads"]++
-	return f.engine.readArchived(key)
+	if p == nil || !p.isProbing {
+		f.engine.config.Counters["store_blocking_reads"]++
+		result := f.engine.reads.readOnLoop(readID{key: key})
+		return result.value, result.err
+	}
+	read := f.engine.reads.requestRead(readID{key: key})
+	if read.isLate { // a retry does not wait again for a read that has timed out
+		p.setValue(key, read.getResult())
+	} else {
+		p.setValue(key, readResult{err: errNotLoaded})
+		p.missing = append(p.missing, read)
+	}
+	return p.values[key].value, p.values[key].err
 }
 
-// discardOutdated forgets the loaded values of the keys of moved, which is in key order.
-func (f *prefetcher) discardOutdated(moved []*wal.Item) {
-	for _, p := range slices.Concat(f.loading, f.waiting) {
-		maps.DeleteFunc(p.values, func(key string, _ *loadedValue) bool {
-			_, isMoved := slices.BinarySearchFunc(moved, key, func(item *wal.Item, key string) int { return strings.Compare(item.Key, key) })
-			return isMoved
-		})
+func (p *prefetch) setValue(key string, result readResult) {
+	if p.values == nil {
+		p.values = map[string]readResult{}
+	}
+	p.values[key] = result
+}
+
+// discardOutdated forgets the loaded values of the keys that have moved to the archive.
+func (f *prefetcher) discardOutdated(isMoved func(key string) bool) {
+	for _, p := range f.waiting {
+		maps.DeleteFunc(p.values, func(key string, _ readResult) bool { return isMoved(key) })
+		for _, read := range p.missing {
+			read.isOutdated = read.isOutdated || isMoved(read.id.key)
+		}
 	}
 }

@@ -54,13 +54,25 @@ func (e *Engine) GetSynced(key string) ([]byte, error) {
 	return e.prefetcher.getArchived(key)
 }
 
-// readArchived reads the disk, on any goroutine.
-func (e *Engine) readArchived(key string) ([]byte, error) {
-	state, err := e.archive.Get(key)
-	if err != nil {
-		return nil, err
+// readArchive reads the disk, on any goroutine.
+func readArchive(source *archive.Archive, id readID) (result readResult) {
+	if id.batchLimit == 0 {
+		var state entry.Entry
+		if state, result.err = source.Get(id.key); result.err == nil {
+			result.value, result.err = getValue(state)
+		}
+		return result
 	}
-	return getValue(state)
+	count, totalBytes := 0, int64(0)
+	result.batch, result.err = source.ReadBatch(id.key, id.keys.IsDescending, func(key string, sizeBytes int64) bool {
+		if !id.keys.contains(key) {
+			return false
+		}
+		result.nextKey, result.hasMore = key, count == id.batchLimit || totalBytes >= maxReadBatchBytes
+		count, totalBytes = count+1, totalBytes+sizeBytes
+		return !result.hasMore
+	})
+	return result
 }
 
 // Read implements Store.
@@ -73,6 +85,9 @@ func (e *Engine) Read(keys KeyRange) iter.Seq2[Record, error] {
 	}
 	return func(yield func(Record, error) bool) {
 		reader := rangeReader{archive: e.archive, keys: keys, yield: yield, isOpen: true, nextKey: keys.getFirstKey(), hasMore: !keys.IsResidentOnly}
+		if keys.IsOnLoop && e.archive.HasRecords() {
+			reader.reads = &e.reads
+		}
 		scan := snapshot.Ascend
 		if keys.IsDescending {
 			scan = snapshot.Descend
@@ -94,6 +109,7 @@ func (e *Engine) Read(keys KeyRange) iter.Seq2[Record, error] {
 // rangeReader merges the archive's records of a range with those in memory.
 type rangeReader struct {
 	archive    *archive.Archive
+	reads      *readScheduler // nil unless the reader runs on the event loop
 	keys       KeyRange
 	yield      func(Record, error) bool
 	isOpen     bool // yield may be called
@@ -137,14 +153,12 @@ func (r *rangeReader) yieldArchived(limit *wal.Item) {
 }
 
 func (r *rangeReader) readBatch() {
-	r.batchLimit, r.hasMore = min(max(2, 4*r.batchLimit), maxReadBatchCount), false
-	count, totalBytes := 0, int64(0)
-	r.batch, r.err = r.archive.ReadBatch(r.nextKey, r.keys.IsDescending, func(key string, sizeBytes int64) bool {
-		if !r.keys.contains(key) {
-			return false
-		}
-		r.nextKey, r.hasMore = key, count == r.batchLimit || totalBytes >= maxReadBatchBytes
-		count, totalBytes = count+1, totalBytes+sizeBytes
-		return !r.hasMore
-	})
+	r.batchLimit = min(max(2, 4*r.batchLimit), maxReadBatchCount)
+	var result readResult
+	if id := (readID{r.nextKey, r.keys, r.batchLimit}); r.reads != nil {
+		result = r.reads.readOnLoop(id)
+	} else {
+		result = readArchive(r.archive, id)
+	}
+	r.batch, r.nextKey, r.hasMore, r.err = result.batch, result.nextKey, result.hasMore, result.err
 }

@@ -53,6 +53,13 @@ func (idleScheduler) Now() time.Duration          { return 0 }
 func (idleScheduler) After(time.Duration, func()) {}
 func (idleScheduler) Offload(_, _ func())         {}
 
+func (idleScheduler) OffloadRead(work, _ func(), timeout time.Duration) bool {
+	if timeout > 0 {
+		work()
+	}
+	return timeout > 0
+}
+
 // OpenImporter is Open without a Scheduler. A loss that it finds is reported again by the node's start.
 func OpenImporter(config Config) (*Importer, error) {
 	config.Scheduler = idleScheduler{}

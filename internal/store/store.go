@@ -21,7 +21,7 @@ var (
 	// ErrCorrupt reports a lost record: it was stored, and its value fails its checksum. The key keeps this
 	// state until it is written or deleted.
 	ErrCorrupt = errors.New("record is corrupt")
-	// ErrUnreadable reports a read that failed with an I/O error. It says nothing about the record, and a
+	// ErrUnreadable reports a read that failed with an I/O error, or that timed out. It says nothing about the record, and a
 	// later read may succeed.
 	ErrUnreadable = files.ErrUnreadable
 	// ErrUnknownVersion reports a store that was written in a later format. Open leaves it untouched.
@@ -88,6 +88,8 @@ type KeyRange struct {
 	IsSyncedOnly bool
 	// IsResidentOnly skips archived records, so the read cannot fail with ErrUnreadable.
 	IsResidentOnly bool
+	// IsOnLoop must be set if and only if the iterator runs on the event loop. A stalled read then ends it with ErrUnreadable.
+	IsOnLoop bool
 }
 
 // lastKeySuffix sorts after the suffix of every key.
@@ -134,6 +136,7 @@ type Store interface {
 	WriteBlocking(operations ...Operation) error
 	// Get returns the value of the latest write to key, synced or not, which the caller must not modify.
 	// Only ErrNotFound means that there is none; the other errors are ErrCorrupt and ErrUnreadable.
+	// Outside Prefetch it may block the loop for a read, but only briefly if the disk is stalled.
 	Get(key string) ([]byte, error)
 	// GetSynced is Get without the writes that a power loss or a refusal can still undo. It is for what a client or a peer sees.
 	GetSynced(key string) ([]byte, error)
@@ -147,6 +150,7 @@ type Store interface {
 	// and in which Get fails for a value that is not in memory. It loads those values and repeats probe
 	// until none is missing. Then it calls done in the same turn of the loop, possibly before it returns.
 	// In done, the keys that probe has read cost no disk access, also in a further call of Prefetch.
+	// A value that the disk has not delivered within 2 s reads as ErrUnreadable. Calls may finish in any order.
 	Prefetch(probe, done func())
 	// GetSyncDelay returns how long a sync takes at present. It grows while the disk is stalled.
 	GetSyncDelay() time.Duration

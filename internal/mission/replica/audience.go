@@ -168,7 +168,7 @@ func (t *setTable) addSet(members audience) *eventSet {
 // load does a bounded part of the reading that follows a start, and reports whether all is done. A peer restores a damaged audience.
 func (t *setTable) load() bool {
 	if !t.isListed {
-		for stored, err := range t.store.Read(store.KeyRange{Prefix: audiencePrefix}) {
+		for stored, err := range t.store.Read(store.KeyRange{Prefix: audiencePrefix, IsOnLoop: true}) {
 			if errors.Is(err, store.ErrUnreadable) {
 				return false
 			}

@@ -176,7 +176,7 @@ func (r *Replica) continueSweep(startKey string) {
 	var ids []message.ID
 	var readCount int
 	nextKey := startKey
-	for stored, err := range r.config.Store.Read(store.KeyRange{Prefix: eventPrefix, Start: startKey}) {
+	for stored, err := range r.config.Store.Read(store.KeyRange{Prefix: eventPrefix, Start: startKey, IsOnLoop: true}) {
 		if errors.Is(err, store.ErrUnreadable) || readCount == maxBatchCount {
 			break
 		}

@@ -67,7 +67,7 @@ func (r *Replica) continueScrub() {
 		prefix = itemPrefix
 	}
 	var keys, lostKeys []string
-	for stored, err := range r.config.Store.Read(store.KeyRange{Prefix: prefix, Start: r.scrub.nextKey}) {
+	for stored, err := range r.config.Store.Read(store.KeyRange{Prefix: prefix, Start: r.scrub.nextKey, IsOnLoop: true}) {
 		if errors.Is(err, store.ErrUnreadable) {
 			r.config.After(retryDelay, r.continueScrub)
 			return

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -47,6 +48,36 @@ type storeScheduler struct {
 }
 
 func (s storeScheduler) Offload(work, done func()) { s.offloadTo(s.workers, work, done) }
+
+// OffloadRead waits without a limit before the loop runs, because a node that starts has nothing else to do.
+func (s storeScheduler) OffloadRead(work, done func(), timeout time.Duration) bool {
+	if timeout == 0 {
+		s.Offload(work, done)
+		return false
+	}
+	if !s.isRunning.Load() {
+		work()
+		return true
+	}
+	ended := make(chan struct{})
+	go func() {
+		work()
+		close(ended)
+	}()
+	const stepCount = 4 // a pause of the process takes only one step
+	step := time.NewTimer(timeout / stepCount)
+	defer step.Stop()
+	for range stepCount {
+		select {
+		case <-ended:
+			return true
+		case <-step.C:
+			step.Reset(timeout / stepCount)
+		}
+	}
+	s.Offload(func() { <-ended }, done)
+	return false
+}
 
 // OpenDirectory creates path if needed and holds an exclusive lock on it until Close.
 func OpenDirectory(path string) (files.System, error) {

@@ -183,7 +183,7 @@ func TestBurstOfOffloadsIsBoundedAndDelaysNoCommit(t *testing.T) {
 		engine.Write(func(err error) { committed <- err }, store.Operation{Key: "key"})
 	}))
 	require.NoError(t, <-committed)
-	require.LessOrEqual(t, runtime.NumGoroutine(), initialCount+maxWorkerCount+store.MaxOffloadCount)
+	require.LessOrEqual(t, runtime.NumGoroutine(), initialCount+maxWorkerCount+4) // the log, the archive, the check and one read
 	close(release)
 	finished.Wait()
 	stop()

@@ -68,6 +68,7 @@ type Loop struct {
 	wakeLag                  time.Duration
 	tickCount, lateTickCount uint64
 	waiter                   atomic.Pointer[waiter]
+	isRunning                atomic.Bool
 	beforeHooks, afterHooks  []func()
 	beforeTimerHooks         []func()
 	timers                   timer.Queue
@@ -215,6 +216,7 @@ func (l *Loop) Call(ctx context.Context, callback func()) (err error) {
 // Run ticks until ctx ends. It may be called once.
 func (l *Loop) Run(ctx context.Context) {
 	defer close(l.stopped)
+	l.isRunning.Store(true)
 	if ownsProcessor.Load() {
 		// A loop without a waiter polls, which costs only processor time.
 		if w, err := newWaiter(l.sockets); err == nil {

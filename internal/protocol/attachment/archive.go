@@ -59,7 +59,7 @@ func newArchive(p *port, disk store.Store, retentionBytes int64) *archive {
 
 // rebuildUsage derives the value of usageKey from the order records.
 func (a *archive) rebuildUsage() {
-	for record, err := range a.store.Read(store.KeyRange{Prefix: orderPrefix}) {
+	for record, err := range a.store.Read(store.KeyRange{Prefix: orderPrefix, IsOnLoop: true}) {
 		if errors.Is(err, store.ErrUnreadable) {
 			a.Logger.Warn("some earlier attachments will not be deleted", "error", err)
 			return

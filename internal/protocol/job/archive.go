@@ -169,6 +169,7 @@ func (l *ledger) loadLastPosition() error {
 
 // readFirstNumber returns the number of the first ordered key of keys, or 0. A lost record counts.
 func readFirstNumber(source store.Store, keys store.KeyRange) (uint64, error) {
+	keys.IsOnLoop = true
 	for stored, err := range source.Read(keys) {
 		if err != nil && !errors.Is(err, store.ErrCorrupt) {
 			return 0, err

@@ -70,7 +70,7 @@ func (s *tombstones) addTombstone(id ID, receipt []byte, hasContributed bool, do
 		return
 	}
 	var deletions []store.Operation
-	for stored, err := range s.store.Read(store.KeyRange{Prefix: tombstoneOrderPrefix, Start: getOrderedKey(tombstoneOrderPrefix, s.start)}) {
+	for stored, err := range s.store.Read(store.KeyRange{Prefix: tombstoneOrderPrefix, Start: getOrderedKey(tombstoneOrderPrefix, s.start), IsOnLoop: true}) {
 		if errors.Is(err, store.ErrUnreadable) || len(deletions) >= 2*evictionCount {
 			break
 		}

@@ -150,7 +150,7 @@ func (s *sender) loadPage(queue *backlog) {
 	var previous ID
 	var budget scanBudget
 	end, maxTaskCount := min(queue.lastSequence, s.outbox.writtenSequence), max(minPageTasks, maxDeferredTasks/s.outbox.backlogs.Len())
-	for record, err := range s.outbox.store.Read(store.KeyRange{Prefix: sentPrefix, Start: formatKey(sentPrefix, queue.deliveredSequence+1)}) {
+	for record, err := range s.outbox.store.Read(store.KeyRange{Prefix: sentPrefix, Start: formatKey(sentPrefix, queue.deliveredSequence+1), IsOnLoop: true}) {
 		if errors.Is(err, store.ErrUnreadable) {
 			if len(queue.page) == 0 {
 				s.timers.ScheduleAfter(&queue.timer, storeRetryDelay)

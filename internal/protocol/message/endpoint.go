@@ -108,7 +108,7 @@ func (e *Endpoint) Send(request Request) (Status, error) {
 		return Status{}, err
 	}
 	switch existing, err := e.outbox.findByKey(request.IdempotencyKey); {
-	case err != nil:
+	case err != nil && (!request.MayDuplicate || !errors.Is(err, store.ErrUnreadable)):
 		return Status{}, err
 	case existing != nil && !isSameRequest(existing.Request, request):
 		return Status{}, ErrKeyConflict

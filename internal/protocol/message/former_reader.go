@@ -50,7 +50,7 @@ func (b *inbox) purgeCompacted(unusedBytes int) {
 	var deletions []store.Operation
 	var missingReaders []string
 	var budget scanBudget
-	for record, err := range b.store.Read(store.KeyRange{Prefix: deliveryPrefix, Start: formatKey(deliveryPrefix, b.purgedCursor+1)}) {
+	for record, err := range b.store.Read(store.KeyRange{Prefix: deliveryPrefix, Start: formatKey(deliveryPrefix, b.purgedCursor+1), IsOnLoop: true}) {
 		if errors.Is(err, store.ErrUnreadable) || !budget.chargeRecord(record) || b.purgedCursor >= b.compactedCursor || !isOverLimit() {
 			break
 		}

@@ -211,7 +211,7 @@ func (b *outbox) deleteOldest() {
 		return
 	}
 	var budget scanBudget
-	for record, err := range b.store.Read(store.KeyRange{Prefix: sentPrefix, Start: formatKey(sentPrefix, b.trimSequence)}) {
+	for record, err := range b.store.Read(store.KeyRange{Prefix: sentPrefix, Start: formatKey(sentPrefix, b.trimSequence), IsOnLoop: true}) {
 		if errors.Is(err, store.ErrUnreadable) || !budget.chargeRecord(record) {
 			return
 		}

@@ -187,7 +187,7 @@ func (b *inbox) reclaimSpace(isWaiting bool) {
 
 // hasRecords counts a lost or unreadable record as present.
 func (b *inbox) hasRecords() bool {
-	for record, err := range b.store.Read(store.KeyRange{Prefix: deliveryPrefix}) {
+	for record, err := range b.store.Read(store.KeyRange{Prefix: deliveryPrefix, IsOnLoop: true}) {
 		return record.Key != "" || err != nil
 	}
 	return false
@@ -221,7 +221,7 @@ func (b *inbox) evictAfter(scannedCursor *uint64, hasSpace func() bool) {
 	}
 	var compactions, deletions []store.Operation
 	var budget scanBudget
-	for record, err := range b.store.Read(store.KeyRange{Prefix: deliveryPrefix, Start: formatKey(deliveryPrefix, *scannedCursor+1)}) {
+	for record, err := range b.store.Read(store.KeyRange{Prefix: deliveryPrefix, Start: formatKey(deliveryPrefix, *scannedCursor+1), IsOnLoop: true}) {
 		if errors.Is(err, store.ErrUnreadable) || !budget.chargeRecord(record) || parseKeyNumber(record.Key) > lastRead || hasSpace() {
 			break
 		}

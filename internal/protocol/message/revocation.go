@@ -108,7 +108,7 @@ func (s *sender) abandonBacklogs() {
 }
 
 func (s *sender) notifyBacklogAuthor(queue *backlog) {
-	for record, err := range s.outbox.store.Read(store.KeyRange{Prefix: sentPrefix, Start: formatKey(sentPrefix, queue.lastSequence), IsDescending: true}) {
+	for record, err := range s.outbox.store.Read(store.KeyRange{Prefix: sentPrefix, Start: formatKey(sentPrefix, queue.lastSequence), IsDescending: true, IsOnLoop: true}) {
 		if errors.Is(err, store.ErrUnreadable) {
 			s.outbox.scheduleRetry(func() { s.notifyBacklogAuthor(queue) })
 			return

@@ -96,6 +96,8 @@ type Request struct {
 	// once. The sender may be among them.
 	Recipients     []mesh.NodeID
 	IdempotencyKey string // optional
+	// MayDuplicate sends the message even if the disk cannot say whether IdempotencyKey was used. It is not stored.
+	MayDuplicate bool
 	// Address, if set, is the text from which the recipients were resolved. A request that is repeated with
 	// its key must have the same Address, whoever that names by then.
 	Address string

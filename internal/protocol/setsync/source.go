@@ -17,7 +17,7 @@ type Source func(lower Item) iter.Seq2[Item, error]
 func NewStoreSource(records store.Store, prefix string) Source {
 	return func(lower Item) iter.Seq2[Item, error] {
 		return func(yield func(Item, error) bool) {
-			for record, err := range records.Read(store.KeyRange{Prefix: prefix, Start: prefix + lower.GetKey(), IsSyncedOnly: true}) {
+			for record, err := range records.Read(store.KeyRange{Prefix: prefix, Start: prefix + lower.GetKey(), IsSyncedOnly: true, IsOnLoop: true}) {
 				if errors.Is(err, store.ErrCorrupt) {
 					continue
 				}

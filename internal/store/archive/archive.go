@@ -33,7 +33,7 @@ type Archive struct {
 	config Config
 
 	// readMutex is held for reading while current's files are read. Replacing current takes both mutexes.
-	readMutex sync.RWMutex
+	readMutex readLock
 	current   *version
 	isClosed  bool
 

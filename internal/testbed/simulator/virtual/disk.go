@@ -25,6 +25,8 @@ type Disk struct {
 	LimitBytes int64
 	// IsFailing makes every write and sync return an I/O error.
 	IsFailing bool
+	// FailsReads makes every read return an I/O error.
+	FailsReads bool
 
 	files, syncedFiles map[string]*file
 	// operationsLeft counts the mutations that still take effect while isInterrupting.
@@ -247,6 +249,9 @@ func (d *Disk) Sync() error {
 func (d *Disk) Close() error { return nil }
 
 func (f *file) ReadAt(buffer []byte, offset int64) (int, error) {
+	if f.disk.FailsReads {
+		return 0, syscall.EIO
+	}
 	count := int(max(0, min(int64(len(buffer)), f.sizeBytes-offset)))
 	f.data.readAt(buffer[:count], int(offset))
 	if count < len(buffer) {

@@ -22,6 +22,8 @@ type Process struct {
 	// ScheduleSync, if not nil, returns the true time at which a sync of sizeBytes ends. A disk job then lasts
 	// until the end of its last sync.
 	ScheduleSync func(now time.Duration, sizeBytes int64) time.Duration
+	// ReadDelay, if positive, stalls each read of the archive that the event loop asks for.
+	ReadDelay time.Duration
 	// IsBusy defers callbacks, as a pause does, until a RunDeferred after it is cleared.
 	IsBusy bool
 	// HasRunCallback is set by each callback of After and Offload, for the owner to clear.
@@ -121,6 +123,20 @@ func (p *Process) Offload(work, done func()) {
 			p.dispatchCallback(done)
 		}
 	})
+}
+
+// OffloadRead implements store.Scheduler. The time for which the loop would wait does not pass.
+func (p *Process) OffloadRead(work, done func(), timeout time.Duration) bool {
+	switch {
+	case timeout > 0 && p.ReadDelay <= timeout:
+		work()
+		return true
+	case p.ReadDelay > 0:
+		p.After(p.ReadDelay, func() { p.Offload(work, done) })
+	default:
+		p.Offload(work, done)
+	}
+	return false
 }
 
 // IsRunning reports whether the process is neither paused nor dead.
