@@ -290,3 +290,18 @@ func TestAcknowledgementIsAnsweredAfterItsSync(t *testing.T) {
 	swarm.CrashAndRestart()
 	requireReadCursor(page.NextCursor)
 }
+
+func TestRefusedAcknowledgementHidesNoMessage(t *testing.T) {
+	t.Parallel()
+	swarm := inprocess.Start(t, inprocess.Options{})
+	handheld := swarm.Connect(inprocess.Alpha1)
+	deliverText(t, swarm, inprocess.Bravo1, inprocess.Alpha1)
+	first, err := handheld.ReadInbox(t.Context(), client.InboxQuery{})
+	require.NoError(t, err)
+	swarm.SetDiskFaults(inprocess.Alpha1, refuseKeys("m/r", new(atomic.Int64)))
+	deliverText(t, swarm, inprocess.Bravo1, inprocess.Alpha1)
+	second, err := handheld.ReadInbox(t.Context(), client.InboxQuery{After: first.NextCursor, HasReadEarlier: true})
+	require.NoError(t, err)
+	require.Len(t, second.Deliveries, 1)
+	require.Zero(t, second.ReadCursor)
+}

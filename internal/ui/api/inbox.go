@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"net/http"
@@ -50,6 +51,9 @@ func (e *exchange) parseInboxStart(reader service.Reader) (uint64, error) {
 // isBesideList reports whether delivery belongs in the list repeats, and not in the ordered one.
 func isBesideList(delivery message.Delivery) bool { return delivery.IsRepeat || delivery.Flag != "" }
 
+// readEarlierTimeout bounds how long a page waits for the sync of the acknowledgement that its request has.
+const readEarlierTimeout = 5 * time.Second
+
 func readInbox(e *exchange) error {
 	isInlined, limit := e.parseInlining(e.parseLimit())
 	wait, hasReadEarlier := e.parseDuration("wait", 0, maxWait), e.parseBool("read_earlier", false)
@@ -59,9 +63,9 @@ func readInbox(e *exchange) error {
 		return err
 	}
 	if hasReadEarlier && e.request.Method != http.MethodHead {
-		if err := reader.AcknowledgeInbox(e.request.Context(), after); err != nil {
-			return err
-		}
+		ctx, cancel := context.WithTimeout(e.request.Context(), readEarlierTimeout)
+		_ = reader.AcknowledgeInbox(ctx, after) // a bad disk must not hide a mayday, and read_cursor shows the result
+		cancel()
 	}
 	page, err := reader.ReadInbox(e.request.Context(), after, limit, wait)
 	if err != nil {

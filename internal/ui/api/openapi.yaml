@@ -427,7 +427,7 @@ paths:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/InboxAcknowledgement"}}}
       responses:
-        "204": {description: Acknowledged.}
+        "204": {description: The acknowledgement is on the disk.}
         default: {$ref: "#/components/responses/Problem"}
   /v1/handhelds/{handheld}/inbox:
     parameters: [{$ref: "#/components/parameters/handheld"}]
@@ -441,7 +441,7 @@ paths:
         - {$ref: "#/components/parameters/reader"}
         - {$ref: "#/components/parameters/limit"}
         - {$ref: "#/components/parameters/wait"}
-        - {name: read_earlier, in: query, schema: {type: boolean, default: false}, description: "Acknowledges every entry before this page."}
+        - {name: read_earlier, in: query, schema: {type: boolean, default: false}, description: "Acknowledges every entry before this page. If the disk fails, the page comes all the same, and its read_cursor stays lower."}
       responses:
         "200":
           description: The page.

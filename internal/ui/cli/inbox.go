@@ -143,6 +143,10 @@ func (o *inboxOptions) printBacklog(command *cobra.Command, handheld *client.Han
 		cursor, err = page.NextCursor, output.Flush()
 		if err == nil && query.Tail == 0 && query.After <= page.ReadCursor {
 			err = o.callHandheld(command.Context(), func() error { return handheld.AcknowledgeInbox(command.Context(), cursor) })
+			if _, isProblem := errors.AsType[*client.Problem](err); isProblem { // a later message may be a mayday
+				command.PrintErrf("warning: these messages are not acknowledged, and may be shown again: %s\n", escapeText(err.Error()))
+				err = nil
+			}
 		}
 		if err != nil || !page.HasMore {
 			return cursor, err

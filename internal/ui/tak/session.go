@@ -78,7 +78,7 @@ type session struct {
 	receiptWaiters errgroup.Group
 
 	// The remaining fields belong to the goroutine that reads the connection.
-	savedCursor uint64
+	savedCursor atomic.Uint64
 	refused     map[string]bool // the type and UID of each event that the device was told is not relayed
 }
 
@@ -168,10 +168,13 @@ func (s *session) saveCursor(ctx context.Context) {
 		return
 	default:
 	}
-	if cursor := s.writtenCursor.Load(); cursor != 0 && cursor != s.savedCursor {
-		s.savedCursor = cursor
+	if cursor := s.writtenCursor.Load(); cursor != 0 && s.savedCursor.Swap(cursor) != cursor {
 		s.handheld.Records.SaveState(cursorName, binary.AppendUvarint(nil, cursor))
-		_ = s.handheld.AcknowledgeInbox(ctx, cursor) // it fails only when the session ends, and the next one repeats it
+		go func() { // the device's next event may be an emergency, which must not wait for this sync
+			if s.handheld.AcknowledgeInbox(context.WithoutCancel(ctx), cursor) != nil {
+				s.savedCursor.CompareAndSwap(cursor, 0) // the next event repeats it
+			}
+		}()
 	}
 }
 
