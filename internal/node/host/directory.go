@@ -1,15 +1,16 @@
 package host
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"sync"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -41,46 +42,16 @@ func (l *Loop) OpenStoreWith(config store.Config) (*store.Engine, error) {
 	return store.Open(config)
 }
 
-// storeScheduler gives a store workers of its own, so that no commit waits behind other offloaded work.
-type storeScheduler struct {
-	*Loop
-	workers *workerPool
-}
-
-func (s storeScheduler) Offload(work, done func()) { s.offloadTo(s.workers, work, done) }
-
-// OffloadRead waits without a limit before the loop runs, because a node that starts has nothing else to do.
-func (s storeScheduler) OffloadRead(work, done func(), timeout time.Duration) bool {
-	if timeout == 0 {
-		s.Offload(work, done)
-		return false
-	}
-	if !s.isRunning.Load() {
-		work()
-		return true
-	}
-	ended := make(chan struct{})
-	go func() {
-		work()
-		close(ended)
-	}()
-	const stepCount = 4 // a pause of the process takes only one step
-	step := time.NewTimer(timeout / stepCount)
-	defer step.Stop()
-	for range stepCount {
-		select {
-		case <-ended:
-			return true
-		case <-step.C:
-			step.Reset(timeout / stepCount)
-		}
-	}
-	s.Offload(func() { <-ended }, done)
-	return false
-}
-
 // OpenDirectory creates path if needed and holds an exclusive lock on it until Close.
 func OpenDirectory(path string) (files.System, error) {
+	handle, err := lockDirectory(path)
+	if err != nil {
+		return nil, err
+	}
+	return &directory{path: path, handle: handle, openFiles: map[*os.File]openFile{}}, nil
+}
+
+func lockDirectory(path string) (*os.File, error) {
 	if err := createDirectory(filepath.Clean(path)); err != nil {
 		return nil, err
 	}
@@ -94,7 +65,7 @@ func OpenDirectory(path string) (files.System, error) {
 		}
 		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), handle.Close())
 	}
-	return directory{handle}, nil
+	return handle, nil
 }
 
 // createDirectory is os.MkdirAll with a sync of each parent that gains an entry.
@@ -115,36 +86,131 @@ func createDirectory(path string) error {
 	return errors.Join(parent.Sync(), parent.Close())
 }
 
-// directory implements files.System. Sync is that of the directory's own handle.
-type directory struct{ *os.File }
-
-// Close releases the lock explicitly, because a child process shares it between its fork and its exec.
-func (d directory) Close() error {
-	return errors.Join(unix.Flock(int(d.Fd()), unix.LOCK_UN), d.File.Close())
+// directory implements files.System.
+//
+// Invariant: List names a file only while a write to its open handle reaches it. The store thus takes a file that another
+// program has replaced for a removed one, and writes its records again.
+type directory struct {
+	path      string
+	mutex     sync.Mutex
+	handle    *os.File              // guarded by mutex; it holds the lock
+	openFiles map[*os.File]openFile // guarded by mutex
 }
 
-func (d directory) List() ([]string, error) {
-	entries, err := os.ReadDir(d.Name())
-	names := make([]string, len(entries))
-	for index, entry := range entries {
-		names[index] = entry.Name()
+// openFile identifies a file that the store has open and has not removed.
+type openFile struct {
+	name string
+	info os.FileInfo
+}
+
+func (d *directory) getHandle() *os.File {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.handle
+}
+
+func (d *directory) Sync() error { return d.getHandle().Sync() }
+
+func (d *directory) Close() error { return unlockDirectory(d.getHandle()) }
+
+// unlockDirectory releases the lock explicitly, because a child process shares it between its fork and its exec.
+func unlockDirectory(handle *os.File) error {
+	return errors.Join(unix.Flock(int(handle.Fd()), unix.LOCK_UN), handle.Close())
+}
+
+// isReplaced reports whether path is missing, or names another file than info does.
+func isReplaced(path string, info os.FileInfo) bool {
+	current, err := os.Stat(path)
+	return errors.Is(err, os.ErrNotExist) || err == nil && !os.SameFile(current, info)
+}
+
+// restoreDirectory creates and locks the directory again if it was removed or replaced.
+func (d *directory) restoreDirectory() error {
+	previous := d.getHandle()
+	info, err := previous.Stat()
+	if err != nil || !isReplaced(d.path, info) {
+		return err
 	}
-	return names, err
+	handle, err := lockDirectory(d.path)
+	if err != nil {
+		return err
+	}
+	d.mutex.Lock()
+	d.handle = handle
+	d.mutex.Unlock()
+	return unlockDirectory(previous)
 }
 
-func (d directory) Open(name string) (files.File, error) {
-	handle, err := os.OpenFile(filepath.Join(d.Name(), name), os.O_RDWR|os.O_CREATE, 0o600)
+func (d *directory) List() ([]string, error) {
+	restoreErr := d.restoreDirectory()
+	entries, err := os.ReadDir(d.path)
+	d.mutex.Lock()
+	openFiles := maps.Clone(d.openFiles)
+	d.mutex.Unlock()
+	isOmitted := map[string]bool{}
+	for handle, opened := range openFiles {
+		if isReplaced(filepath.Join(d.path, opened.name), opened.info) {
+			d.mutex.Lock()
+			isOmitted[opened.name] = isOmitted[opened.name] || d.openFiles[handle].name == opened.name // unless the store has renamed or closed it meanwhile
+			d.mutex.Unlock()
+		}
+	}
+	var names []string
+	for _, entry := range entries {
+		if !isOmitted[entry.Name()] {
+			names = append(names, entry.Name())
+		}
+	}
+	return names, cmp.Or(err, restoreErr)
+}
+
+func (d *directory) Open(name string) (files.File, error) {
+	handle, err := os.OpenFile(filepath.Join(d.path, name), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
 	if name == files.ProbeName {
 		bypassPageCache(handle)
 	}
-	return storeFile{handle}, nil
+	info, err := handle.Stat()
+	if err != nil {
+		return nil, errors.Join(err, handle.Close())
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.openFiles[handle] = openFile{name, info}
+	return trackedFile{storeFile{handle}, d}, nil
 }
 
-func (d directory) OpenUncached(name string) (files.File, error) {
-	handle, err := os.Open(filepath.Join(d.Name(), name))
+// trackedFile is an element of directory.openFiles.
+type trackedFile struct {
+	storeFile
+	directory *directory
+}
+
+func (f trackedFile) Close() error {
+	f.directory.mutex.Lock()
+	delete(f.directory.openFiles, f.File)
+	f.directory.mutex.Unlock()
+	return f.storeFile.Close()
+}
+
+// renameOpenFiles forgets the files that had newName, and gives that name to those with oldName.
+func (d *directory) renameOpenFiles(oldName, newName string) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for handle, opened := range d.openFiles {
+		switch opened.name {
+		case newName:
+			delete(d.openFiles, handle)
+		case oldName:
+			d.openFiles[handle] = openFile{newName, opened.info}
+		}
+	}
+}
+
+func (d *directory) OpenUncached(name string) (files.File, error) {
+	handle, err := os.Open(filepath.Join(d.path, name))
 	if err != nil {
 		return nil, err
 	}
@@ -152,19 +218,26 @@ func (d directory) OpenUncached(name string) (files.File, error) {
 	return uncachedFile{storeFile{handle}}, nil
 }
 
-func (d directory) Remove(name string) error { return os.Remove(filepath.Join(d.Name(), name)) }
-
-func (d directory) Rename(oldName, newName string) error {
-	return os.Rename(filepath.Join(d.Name(), oldName), filepath.Join(d.Name(), newName))
+func (d *directory) Remove(name string) error {
+	d.renameOpenFiles("", name)
+	return os.Remove(filepath.Join(d.path, name))
 }
 
-func (d directory) GetFreeBytes() (int64, error) {
+func (d *directory) Rename(oldName, newName string) error {
+	err := os.Rename(filepath.Join(d.path, oldName), filepath.Join(d.path, newName))
+	if err == nil {
+		d.renameOpenFiles(oldName, newName)
+	}
+	return err
+}
+
+func (d *directory) GetFreeBytes() (int64, error) {
 	var status unix.Statfs_t
-	err := unix.Statfs(d.Name(), &status)
+	err := unix.Statfs(d.path, &status)
 	return int64(status.Bavail * uint64(status.Bsize)), os.NewSyscallError("statfs", err)
 }
 
-func (directory) IsNoSpaceError(err error) bool {
+func (*directory) IsNoSpaceError(err error) bool {
 	return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT)
 }
 
