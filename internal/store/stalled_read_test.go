@@ -125,7 +125,9 @@ func TestStalledFileDelaysOnlyItsOwnRecords(t *testing.T) {
 		})
 	}
 	write := func(index int) {
-		require.NoError(t, await(func(done func(error)) { engine.Write(done, newArchivePut(fmt.Sprint(index), strings.Repeat("v", 40<<10))) }))
+		require.NoError(t, await(func(done func(error)) {
+			engine.Write(done, newArchivePut(fmt.Sprint(index), strings.Repeat("v", 40<<10)))
+		}))
 	}
 	for index := range 8 {
 		write(index)

@@ -52,7 +52,8 @@ type Archive struct {
 	dueTombstones map[uint64]bool
 	// retiredFiles is true for each unlisted data file that retireDataFile has written to.
 	retiredFiles     map[uint64]bool
-	areFileEndsClear bool // see clearUncommitted
+	areFileEndsClear bool          // see clearUncommitted
+	merge            *pendingMerge // or nil
 
 	viewCount      atomic.Int64 // see OpenView
 	hasRecords     atomic.Bool

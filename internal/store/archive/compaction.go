@@ -2,6 +2,7 @@ package archive
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/vuhara/swarmnet/internal/store/entry"
@@ -13,9 +14,15 @@ const (
 	scarceGarbageDivisor = 16
 )
 
-// Compact rewrites one data file that is damaged or has much dead space, or an index that was rebuilt. It
-// reports whether there was one. It also writes the tombstones that are due.
-func (a *Archive) Compact(isSpaceScarce bool) (hasCompacted bool, err error) {
+// Compact rewrites one data file that is damaged or has much dead space, or an index that was rebuilt, and
+// advances a large merge of indexes. It reports whether there was such work. It also writes the tombstones that are due.
+func (a *Archive) Compact(isSpaceScarce bool) (bool, error) {
+	hasCompacted, err := a.compactFile(isSpaceScarce)
+	hasMerged, mergeErr := a.advanceMerge()
+	return hasCompacted || hasMerged, errors.Join(err, mergeErr)
+}
+
+func (a *Archive) compactFile(isSpaceScarce bool) (hasCompacted bool, err error) {
 	if !a.isCompactionDue(isSpaceScarce) {
 		return false, nil
 	}
@@ -42,7 +49,7 @@ func (a *Archive) isCompactionDue(isSpaceScarce bool) bool {
 	defer a.writeMutex.Unlock()
 	isRebuilt := func(index indexFile) bool { return index.source.contents.Load().isInMemory }
 	canWriteTombstone := len(a.dueTombstones) > 0 && a.GetAvailableBytes() >= a.config.BlockBytes
-	return canWriteTombstone || a.selectSource(a.current, isSpaceScarce) != nil || slices.ContainsFunc(a.current.indexes, isRebuilt)
+	return canWriteTombstone || a.selectSource(a.current, isSpaceScarce) != nil || a.merge == nil && slices.ContainsFunc(a.current.indexes, isRebuilt)
 }
 
 // selectSource returns the data file of v that is due for a rewrite and cheapest to move, or nil.

@@ -220,6 +220,7 @@ func (a *Archive) saveManifest() error {
 // because adoptDataFiles would take their records as live. It also removes such indexes.
 func (a *Archive) removeUnlisted() (err error) {
 	unlisted := maps.Clone(a.openFiles)
+	delete(unlisted, a.merge.getFileName())
 	for _, file := range a.current.dataFiles {
 		delete(unlisted, files.FormatName(file.number, dataExtension))
 	}

@@ -81,6 +81,9 @@ func (a *Archive) VerifyNames() (hasMissingIndex bool) {
 	}
 	isPresent := files.ListPresent(a.config.FileSystem)
 	a.restoreDataFiles(isPresent)
+	if a.merge != nil && !isPresent(a.merge.getFileName()) {
+		a.merge = nil // the next change starts it again
+	}
 	for position := range a.current.indexes {
 		index := &a.current.indexes[position]
 		if contents := index.source.contents.Load(); !contents.isInMemory && !isPresent(files.FormatName(index.number, indexExtension)) {

@@ -71,10 +71,13 @@ func (a *Archive) runWrite(change func(next *version) error) error {
 		return err
 	}
 	a.clearUncommitted()
-	next := a.current.clone()
+	next, earlierMerge := a.current.clone(), a.merge
 	err = change(next)
 	if err != nil {
 		a.areFileEndsClear = false
+		if a.merge != earlierMerge || files.IsDiskFull(a.config.FileSystem, err) { // it has sources in next, or its file takes needed space
+			a.merge = nil
+		}
 		return errors.Join(err, a.removeUnlisted())
 	}
 	a.publishVersion(next)
@@ -118,22 +121,30 @@ func (a *Archive) removeKeys(next *version, sorted []entry.Entry) error {
 	return nil
 }
 
-// addEntries writes sorted and its index. It merges older indexes into that, as far as spareBytes allows.
+// addEntries writes sorted and its index. It merges older indexes into that, as far as spareBytes allows,
+// and leaves a large merge to Compact.
 func (a *Archive) addEntries(next *version, sorted []entry.Entry, spareBytes int64) error {
 	references, err := a.appendSorted(next, sorted)
 	if err != nil {
 		return err
 	}
-	start := selectMergeStart(next.indexes, int64(len(references)), spareBytes)
+	_, start := a.merge.findSources(next.indexes)
+	start += selectMergeStart(next.indexes[start:], int64(len(references)), spareBytes)
+	limitedStart := a.limitMerge(next.indexes, start, int64(len(references)))
 	if len(references) > 0 {
 		next.indexes = append(next.indexes, newMemoryIndex(references))
 	}
-	if start == len(next.indexes) {
-		return nil
+	if limitedStart < len(next.indexes) {
+		merged, err := a.mergeIndexes(next, next.indexes[limitedStart:])
+		if err != nil {
+			return err
+		}
+		next.indexes = append(next.indexes[:limitedStart], merged)
 	}
-	merged, err := a.mergeIndexes(next, next.indexes[start:])
-	next.indexes = append(next.indexes[:start], merged)
-	return err
+	if start < limitedStart {
+		return a.startMerge(next.indexes[start:])
+	}
+	return nil
 }
 
 func (f *indexFile) needsRewrite() bool {
@@ -169,13 +180,18 @@ func (a *Archive) mergeIndexes(next *version, sources []indexFile) (indexFile, e
 		}
 		return writer.err == nil
 	})
+	merged, finishErr := a.finishIndex(&writer, number)
+	merged.firstAddress, merged.lastAddress = sources[0].firstAddress, sources[len(sources)-1].lastAddress
+	return merged, errors.Join(err, finishErr)
+}
+
+// finishIndex syncs the index of writer, and returns it without its addresses.
+func (a *Archive) finishIndex(writer *indexWriter, number uint64) (indexFile, error) {
 	rootOffset := writer.appendRoot()
-	merged := indexFile{
-		number: number, firstAddress: sources[0].firstAddress, lastAddress: sources[len(sources)-1].lastAddress,
-		entryCount: writer.entryCount, liveCount: writer.entryCount, rootOffset: rootOffset, sizeBytes: writer.getOffset(),
-		source: newIndexSource(&indexContents{reader: file, blocks: writer.blocks}),
-	}
-	return merged, errors.Join(err, writer.flushChunk(), a.config.FileSystem.Sync())
+	return indexFile{
+		number: number, entryCount: writer.entryCount, liveCount: writer.entryCount, rootOffset: rootOffset, sizeBytes: writer.getOffset(),
+		source: newIndexSource(&indexContents{reader: writer.file, blocks: writer.blocks}),
+	}, errors.Join(writer.flushChunk(), a.config.FileSystem.Sync())
 }
 
 func (a *Archive) createFile(extension string) (uint64, files.File, error) {
