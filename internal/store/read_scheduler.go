@@ -164,7 +164,9 @@ func (s *readScheduler) trimLate() {
 	now, excessCount := s.engine.config.Scheduler.Now(), len(s.late)-maxLateCount
 	s.removeReads(&s.late, func(read *archiveRead) bool {
 		if !read.isDone.Load() {
-			read.lateAt = now
+			if read.lateAt = now; read.tickCount == readTimeoutTickCount {
+				s.engine.monitor.recordReadStall()
+			}
 			return false
 		}
 		excessCount--
@@ -186,7 +188,6 @@ func (s *readScheduler) runTick() {
 			read.isDone.Store(true)
 		}
 		s.markLate(read)
-		s.engine.monitor.recordReadStall()
 		return true
 	})
 	s.queued = slices.DeleteFunc(s.queued, func(read *archiveRead) bool { return read.isClaimed.Load() })
@@ -211,8 +212,9 @@ func (s *readScheduler) readOnLoop(id readID) readResult {
 	if scheduler.Now() < s.shortTimeoutEnd {
 		timeout = stalledLoopReadTimeout
 	}
+	startedAt := scheduler.Now()
 	if scheduler.OffloadRead(func() { s.runRead(read) }, func() {
-		if scheduler.Now()-read.lateAt >= loopReadTimeout-timeout { // the disk is still slow
+		if scheduler.Now()-startedAt >= loopReadTimeout { // the disk is still slow
 			s.shortTimeoutEnd = scheduler.Now() + stallLifetime
 		}
 		s.finishWorker()
