@@ -27,6 +27,9 @@ func TestRandomFaultTrials(t *testing.T) {
 	// Trials that never reach the recovery paths would prove nothing.
 	reached := []string{"job_takeovers", "job_results_fenced", "custody_repairs", "custody_handed_over", "message_duplicates", "store_torn_frames", "store_disk_full"}
 	reached = append(reached, "trial_fault_two_holders", "trial_fault_region", "trial_third_copy_rescues")
+	for _, name := range readFaultNames {
+		reached = append(reached, "trial_fault_"+name)
+	}
 	for _, kind := range faultKinds {
 		reached = append(reached, "trial_fault_"+kind.name)
 	}

@@ -46,9 +46,10 @@ type trial struct {
 	counters mesh.Counters
 	network  networkFaults
 
-	faultKinds     []faultKind // of the trial's radio model
-	positionErrors map[mesh.NodeID]geo.Point
-	getFormats     func(mesh.NodeID) *formats.Table // see Config
+	readFaultRandom *rand.Rand
+	faultKinds      []faultKind // of the trial's radio model
+	positionErrors  map[mesh.NodeID]geo.Point
+	getFormats      func(mesh.NodeID) *formats.Table // see Config
 
 	dataLossDrone       mesh.NodeID
 	faultsEndAt         time.Duration
@@ -71,7 +72,7 @@ func runTrial(seed uint64, log io.Writer, hasWiFi bool) TrialResult {
 }
 
 func newTrial(seed uint64, log io.Writer) *trial {
-	return &trial{random: rand.New(rand.NewPCG(seed, trialSeedStream)), log: log, counters: mesh.Counters{}, faultKinds: faultKinds, positionErrors: map[mesh.NodeID]geo.Point{}}
+	return &trial{random: rand.New(rand.NewPCG(seed, trialSeedStream)), readFaultRandom: rand.New(rand.NewPCG(seed, ^uint64(trialSeedStream))), log: log, counters: mesh.Counters{}, faultKinds: faultKinds, positionErrors: map[mesh.NodeID]geo.Point{}}
 }
 
 // runChecks creates the swarm and calls runPhases, which returns the violations.

@@ -81,6 +81,7 @@ func (t *trial) injectFaults() {
 		t.logLine("inject %s", kind.name)
 		t.counters["trial_fault_"+kind.name]++
 		kind.inject(t)
+		t.injectReadFault()
 		t.Run(min(t.drawDuration(0, maxGap), t.faultsEndAt-t.Now()))
 	}
 	t.Run(2 * mesh.TickInterval) // The last faults end.
@@ -113,7 +114,7 @@ func (t *trial) applyTimed(event scenario.Event, targets ...mesh.NodeID) {
 }
 
 func (t *trial) restartNode(id mesh.NodeID, disk scenario.Disk) {
-	t.GetDisk(id).IsFailing = false // A process refuses to start on a disk that cannot sync.
+	t.GetDisk(id).IsFailing, t.GetDisk(id).FailsReads = false, false // A process refuses to start on a disk that cannot sync or read.
 	t.Restart(disk, id)
 }
 
