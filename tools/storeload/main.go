@@ -4,7 +4,6 @@ package main
 
 import (
 	"context"
-	cryptorand "crypto/rand"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -88,7 +87,7 @@ func runChild() error {
 		return err
 	}
 	loop := host.NewLoop()
-	target, err := store.Open(store.Config{FileSystem: fileSystem, Scheduler: loop, Entropy: cryptorand.Reader, SyncInterval: *syncInterval})
+	target, err := loop.OpenStoreWith(store.Config{FileSystem: fileSystem, SyncInterval: *syncInterval})
 	if err != nil {
 		return err
 	}
