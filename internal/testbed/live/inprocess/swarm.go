@@ -279,14 +279,20 @@ func (s *Swarm) SetCoverage(callsign string, hasCoverage bool) {
 
 // Revoke makes every node revoke the handheld with callsign.
 func (s *Swarm) Revoke(callsign string) {
-	s.applyBulletin(s.authority.Revoke(s.GetHandheld(callsign).GetContact().ID))
+	s.RevokeID(s.GetHandheld(callsign).GetContact().ID)
 }
 
+// RevokeID is Revoke for a device that need not run.
+func (s *Swarm) RevokeID(id mesh.NodeID) { s.applyBulletin(s.authority.Revoke(id)) }
+
 // Enroll makes every node admit device, which does not run.
-func (s *Swarm) Enroll(device identity.Device) {
+func (s *Swarm) Enroll(device identity.Device) { s.applyBulletin(s.SignEnrollment(device)) }
+
+// SignEnrollment returns the bulletin that admits device.
+func (s *Swarm) SignEnrollment(device identity.Device) []byte {
 	_, bulletin, err := s.authority.Enroll(device, cryptorand.Reader)
 	require.NoError(s.t, err)
-	s.applyBulletin(bulletin)
+	return bulletin
 }
 
 // ChangeTeam makes every node move the handheld with callsign to team. It may be called once for a handheld.
