@@ -76,6 +76,9 @@ func (r *Roamer) reviewDrone(now time.Duration) {
 	r.handoverDueTime = mesh.Never
 	r.deadline = now + time.Duration((0.5+r.environment.Random.Float64())*float64(reviewInterval))
 	r.table.removeExpired(r.selected, now)
+	if !wasDue && r.advanceSearch(isBusy, now) {
+		return
+	}
 	best, bestScore := r.table.selectBest(r.selected, 0, now, func(c *candidate) bool {
 		// A drone that was only heard is unauthenticated, and one that is no longer advertised may have failed. Neither
 		// is a reason to leave one that works.

@@ -82,7 +82,7 @@ func (r *Roamer) GetContact() (mayCall, isStaying bool) {
 // FollowMove takes the announcement of another handheld, and reports whether this one follows it.
 func (r *Roamer) FollowMove(channel uint8, delay time.Duration) bool {
 	target := r.radio.findChannel(channel)
-	if r.state != stateScanning || r.moveChannel != nil || target == nil && (channel != shortSweep && channel != fullSweep || !r.isMeeting && r.calledCount > 0) {
+	if r.state != stateScanning || r.search.isScanning || r.moveChannel != nil || target == nil && (channel != shortSweep && channel != fullSweep || !r.isMeeting && r.calledCount > 0) {
 		return false
 	}
 	r.endMeeting(r.environment.Clock.Now()+delay, channel)
@@ -104,7 +104,7 @@ func (r *Roamer) endMeeting(endTime time.Duration, sweep uint8) {
 
 func (r *Roamer) callOnChannel() {
 	r.links.SolicitLink(0, 0)
-	if !r.hasCalled && !r.companions.IsRelayed() {
+	if !r.hasCalled && !r.companions.IsRelayed() && !r.search.isScanning {
 		r.hasCalled = true
 		r.calledCount++
 		r.companions.CallSoon()

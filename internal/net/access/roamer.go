@@ -53,6 +53,7 @@ type Roamer struct {
 	links       Links
 	table       candidateTable
 	meeting
+	search partitionSearch
 
 	state    state
 	deadline time.Duration
@@ -90,6 +91,7 @@ func NewRoamer(environment *mesh.Environment, accessRadio Radio, links Links, ge
 	}
 	r.table = candidateTable{radio: &r.radio, random: environment.Random, getMotion: getMotion, connectedTime: now}
 	r.meeting = meeting{companions: noCompanions{}, stayTime: now, relayedSolicitationTime: now}
+	r.search = newPartitionSearch(now)
 	r.channel = &r.radio.Channels[environment.Random.IntN(len(r.radio.Channels))]
 	return r, r.radio.configureChannel(r.channel, reach{})
 }
@@ -182,8 +184,12 @@ func (r *Roamer) Tick() {
 		r.solicitationTime = mesh.Never
 		r.callOnChannel()
 	case now < r.deadline:
+	case r.state == stateLeaving && r.search.isScanning:
+		r.scanForPartition(now)
 	case r.state == stateLeaving:
 		r.startJoin(r.next, now)
+	case r.search.isScanning:
+		r.endPartitionScan(now)
 	default:
 		r.failureCount = 0
 		r.findDrone(now)

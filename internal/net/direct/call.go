@@ -86,7 +86,7 @@ func (n *Network) sendCall() {
 	}
 	n.countEvent("direct_calls")
 	n.answerTime, n.sentTime, n.offeredUntil = mesh.Never, n.now, n.now+retryInterval
-	n.header = n.header[:0].Byte(packetCall).Node(self).Size(n.uplink.cost).Bool(n.isFull())
+	n.header = n.header[:0].Byte(packetCall).Node(self).Size(n.getOfferedCost()).Bool(n.isFull())
 	n.radio.Radio.Send(radio.BroadcastAccess, n.header, radio.Marking{Kind: radio.KindBeacon, ControlBytes: len(n.header)})
 }
 
@@ -111,7 +111,16 @@ func (n *Network) receiveCall(packet *radio.Packet) {
 
 // isFull reports whether no further handheld should open a link to this one.
 func (n *Network) isFull() bool {
-	return len(n.peers) >= maxLinkCount || n.uplink.HopCount > MaxRelayCount || n.isScanning()
+	return len(n.peers) >= maxLinkCount || n.isScanning()
+}
+
+// getOfferedCost returns the cost in this handheld's calls. Behind MaxRelayCount relays it gives no path to a drone, but still takes
+// messages and parcels, so it offers maxCost, which attracts only the handhelds that have no path.
+func (n *Network) getOfferedCost() int {
+	if n.uplink.HopCount > MaxRelayCount {
+		return maxCost
+	}
+	return n.uplink.cost
 }
 
 func (n *Network) considerAnswer(c *candidate) {
@@ -120,11 +129,11 @@ func (n *Network) considerAnswer(c *candidate) {
 	}
 	// A linked handheld that calls without a path has restarted, or has lost the link.
 	switch isLinked := n.routes[c.id].hopCount == 1 && c.cost > 0; {
-	case n.answerTime != mesh.Never && c.cost > 0 && c.cost <= n.uplink.cost:
+	case n.answerTime != mesh.Never && c.cost > 0 && c.cost <= n.getOfferedCost():
 		if n.answerCount++; n.answerCount >= sufficientAnswerCount {
 			n.answerTime = mesh.Never
 		}
-	case n.answerTime == mesh.Never && isImprovement(n.uplink.cost, c.linkCost, c.cost) && !n.isFull() && !isLinked:
+	case n.answerTime == mesh.Never && isImprovement(n.getOfferedCost(), c.linkCost, c.cost) && !n.isFull() && !isLinked:
 		// The strong answer first, so that they are not the ones to be dropped.
 		delay := n.drawDelay(maxAnswerDelay/2) + maxAnswerDelay/2*time.Duration(c.linkCost-minLinkCost)/(maxLinkCost-minLinkCost)
 		n.answerTime, n.answerCount = max(n.now, n.sentTime+minCallInterval)+delay, 0

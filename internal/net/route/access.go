@@ -42,6 +42,7 @@ func newAccessControl(config Config, router *Router) (a *accessControl, err erro
 	default:
 		a.roamer, err = access.NewRoamer(config.Environment, *config.AccessRadio, a, a.GetMotion)
 		config.Link.SetSelector(a.roamer)
+		a.roamer.SetFleetSize(newFleetCounter(config.Keyring))
 		if config.Direct != nil {
 			a.roamer.SetCompanions(config.Direct)
 		}
@@ -233,6 +234,32 @@ func countDrones(keyring *identity.Keyring) (count int) {
 		count++
 	}
 	return count
+}
+
+// newFleetCounter returns a function that counts the drones that are members. It counts again only after a bulletin.
+func newFleetCounter(keyring *identity.Keyring) func() int {
+	droneCount, bulletinCount := 0, -1
+	return func() int {
+		if current := len(keyring.GetBulletins()); current != bulletinCount {
+			droneCount, bulletinCount = 0, current
+			for certificate := range keyring.All() {
+				if certificate.ID.IsDrone() {
+					droneCount++
+				}
+			}
+		}
+		return droneCount
+	}
+}
+
+// SetUnanswered registers the source of a handheld's unanswered urgent messages, for which it searches other partitions. See access.Unanswered.
+func (r *Router) SetUnanswered(findUnanswered func() (age time.Duration, hasMayday bool)) {
+	if r.access.roamer != nil {
+		r.access.roamer.SetUnanswered(func() (unanswered access.Unanswered) {
+			unanswered.Age, unanswered.HasMayday = findUnanswered()
+			return unanswered
+		})
+	}
 }
 
 // HasSingleDrone reports whether a handheld has a link, and no other drone in range.

@@ -49,9 +49,10 @@ func NewHandheld(config Config) (*Handheld, error) {
 		})
 	}
 	n.Presence = presence.NewTable(presence.Config{Environment: environment, Network: n.Router, Navigator: config.Navigator})
+	n.Router.SetUnanswered(func() (time.Duration, bool) { return n.Messages.FindUnanswered() })
 	n.Attachments = attachment.NewEndpoint(attachment.EndpointConfig{
 		Environment: environment, Network: n.Router, Transfers: n.Transfers, Keyring: config.Keyring, Store: config.Store, Tuning: config.Tuning.Attachment,
-		GetPathDelay: func() time.Duration { return n.Messages.GetFeedbackTimeout() },
+		GetPathDelay: func() time.Duration { return n.Messages.GetFeedbackTimeout() }, ListDirectPeers: n.Router.ListDirectPeers,
 	})
 	n.Messages, err = message.NewEndpoint(message.EndpointConfig{
 		Environment: environment, Network: n.Router, Keyring: config.Keyring, Store: config.Store, Tuning: config.Tuning.Message,

@@ -23,6 +23,8 @@ type EndpointConfig struct {
 	Tuning      Tuning
 	// GetPathDelay is optional. It returns the measured round trip of a long path, which a handheld's own link does not show.
 	GetPathDelay func() time.Duration
+	// ListDirectPeers is optional. It returns the handhelds that are reached without a drone.
+	ListDirectPeers func() []mesh.NodeID
 }
 
 // Event is a change of an attachment on one handheld.
@@ -53,6 +55,9 @@ func NewEndpoint(config EndpointConfig) *Endpoint {
 	p.handlers[kindRequest], p.getMeasuredDelay = e.handleRequest, config.GetPathDelay
 	e.archive = newArchive(p, config.Store, cmp.Or(config.Tuning.RetentionBytes, defaultRetentionBytes))
 	e.uploader = newUploader(e.archive, config.Keyring.IsRevoked, func(id ID) { e.notifyObservers(id, Stored) })
+	if config.ListDirectPeers != nil {
+		e.uploader.listDirectPeers = config.ListDirectPeers
+	}
 	e.downloader = newDownloader(e.archive, config.Tuning.Delivery, func(id ID) { e.notifyObservers(id, Received) })
 	return e
 }

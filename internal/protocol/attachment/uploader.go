@@ -46,6 +46,8 @@ type uploader struct {
 	archive   *archive
 	isRevoked func(mesh.NodeID) bool
 	onStored  func(ID)
+	// listDirectPeers is EndpointConfig.ListDirectPeers.
+	listDirectPeers func() []mesh.NodeID
 
 	uploads                                 ordered.Map[ID, *upload]
 	waiting                                 priorityQueue[*upload]
@@ -57,7 +59,7 @@ type uploader struct {
 
 func newUploader(disk *archive, isRevoked func(mesh.NodeID) bool, onStored func(ID)) *uploader {
 	u := &uploader{announcer: newAnnouncer(disk.port), archive: disk, isRevoked: isRevoked, onStored: onStored, unsyncedNotices: map[ID]bool{}}
-	u.submitTimer.Fire = u.submitWaiting
+	u.submitTimer.Fire, u.listDirectPeers = u.submitWaiting, func() []mesh.NodeID { return nil }
 	u.handlers[kindStored], u.handlers[kindRefusal], u.handlers[kindReceipt] = u.handleStored, u.handleRefusal, u.handleReceipt
 	disk.isPinned = u.uploads.Has
 	for record, readErr := range disk.store.Read(store.KeyRange{Prefix: queuedPrefix, IsResidentOnly: true}) {
@@ -142,6 +144,7 @@ func (u *uploader) submitWaiting() {
 		}
 		next.custodian = u.chooseCustodian(next.lastCustodian)
 		if next.custodian == 0 {
+			u.announceToDirectPeers()
 			u.timers.ScheduleAfter(&u.submitTimer, sharingDelay)
 			return
 		}
@@ -152,6 +155,18 @@ func (u *uploader) submitWaiting() {
 			u.sendSubmission(next, next.ciphertext, nil)
 		} else {
 			u.archive.loadContent(id, func(ciphertext []byte, err error) { u.sendSubmission(next, ciphertext, err) })
+		}
+	}
+}
+
+// announceToDirectPeers announces the waiting uploads of which a recipient is in reach without a drone.
+func (u *uploader) announceToDirectPeers() {
+	if peers := u.listDirectPeers(); len(peers) > 0 {
+		isPeer := func(id mesh.NodeID) bool { return slices.Contains(peers, id) }
+		for _, waiting := range u.waiting.iterateEntries() {
+			if !waiting.isAnnounced && slices.ContainsFunc(waiting.recipients, isPeer) {
+				u.setAnnounced(&waiting.obligation, true)
+			}
 		}
 	}
 }

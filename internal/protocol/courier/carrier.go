@@ -15,8 +15,14 @@ const (
 	keyPrefix = "courier/"
 	// maxCarriedCount bounds the carried parcels to 4 MiB. Only maydays may take the second half.
 	maxCarriedCount = 512
+	// minSenderShare is the number of texts, and of maydays, that any sender may leave with a carrier that is not full.
+	minSenderShare = 32
 	// maxSubmissionsPerPass leaves a returning handheld's link to its own messages too.
 	maxSubmissionsPerPass = 16
+	// A drone that has two copies releases a parcel at its second submission. After maxPromptSubmissionCount, the carrier also delivers it.
+	maxPromptSubmissionCount = 2
+	// reopenInterval is shorter than the time for which an inbox buffers a blocked message.
+	reopenInterval = 2 * time.Second
 )
 
 func formatKey(id ID) string { return keyPrefix + mesh.FormatItemID("m", id.Sender, id.Sequence) }
@@ -38,45 +44,71 @@ func (e *Endpoint) loadParcels() {
 
 func (e *Endpoint) addParcel(p *Parcel, signed []byte, age time.Duration) *parcelState {
 	added := &parcelState{Parcel: *p, signed: signed, createdAt: e.Environment.Clock.Now() - age, attempts: map[mesh.NodeID]*attempt{}}
+	added.isInboxPending = e.isRecipient(p)
 	e.carried.Set(p.ID, added)
 	return added
 }
 
+func (e *Endpoint) isRecipient(p *Parcel) bool {
+	return len(p.Recipients) == 0 || slices.Contains(p.Recipients, e.Environment.Self.ID)
+}
+
+// hasCapacity gives one sender minSenderShare parcels, or as many as remain free for the others. Its texts do not count against its maydays.
 func (e *Endpoint) hasCapacity(p *Parcel) bool {
-	limit, senderLimit, senderCount := maxCarriedCount/2, maxParcelsPerSender, 0
+	freeCount, senderCount := maxCarriedCount/2-e.carried.Len(), 0
 	if p.IsMayday {
-		limit, senderLimit = 2*limit, 2*senderLimit
+		freeCount += maxCarriedCount / 2
 	}
-	for id := range e.carried.All() {
-		if id.Sender.ID == p.ID.Sender.ID {
+	for id, other := range e.carried.All() {
+		if id.Sender.ID == p.ID.Sender.ID && other.IsMayday == p.IsMayday {
 			senderCount++
 		}
 	}
-	return e.carried.Len() < limit && senderCount < senderLimit
+	return freeCount > 0 && senderCount < max(freeCount, minSenderShare)
+}
+
+// openParcel gives p to the inbox, and reports whether that may still lack it.
+func (e *Endpoint) openParcel(p *Parcel, age time.Duration) (isPending bool) {
+	return e.Messages.OpenParcel(&Parcel{p.ID, p.IsMayday, p.Recipients, bytes.Clone(p.Data)}, age)
+}
+
+// reopenParcels repeats the parcels that the inbox lacks. This handheld has confirmed them, so no carrier repeats them.
+func (e *Endpoint) reopenParcels(now time.Duration) {
+	if now < e.reopenTime {
+		return
+	}
+	e.reopenTime = now + reopenInterval
+	for id, p := range e.carried.All() {
+		if p.isInboxPending && !e.Keyring.IsRevoked(id.Sender.ID) {
+			p.isInboxPending = e.openParcel(&p.Parcel, min(now-p.createdAt, UnknownAge))
+		}
+	}
 }
 
 // takeParcel answers origin only once the parcel is synced.
 func (e *Endpoint) takeParcel(origin mesh.NodeID, p *Parcel, signed []byte, age time.Duration) {
-	self := e.Environment.Self.ID
 	if known := e.carried.Get(p.ID); known != nil {
+		known.recordConfirmation(origin)
 		if known.isSynced {
 			sendAnswer(e.Network, origin, kindCarried, p.ID)
 		}
 		return
 	}
-	if p.ID.Sender.ID == self || !isAuthentic(e.Keyring, p, signed) {
+	if p.ID.Sender.ID == e.Environment.Self.ID || !isAuthentic(e.Keyring, p, signed) {
 		return
 	}
 	value := append([]byte{formatVersion}, signed...)
 	*p, _ = decodeParcel(value[1:]) // the datagram is valid only during the call
-	if len(p.Recipients) == 0 || slices.Contains(p.Recipients, self) {
-		e.Messages.OpenParcel(&Parcel{p.ID, p.IsMayday, p.Recipients, bytes.Clone(p.Data)}, age)
+	if e.isRecipient(p) {
+		e.openParcel(p, age)
 	}
 	if !e.hasCapacity(p) {
 		e.Environment.Counters["courier_parcels_refused"]++
 		return
 	}
 	added := e.addParcel(p, value[1:], age)
+	added.source = origin
+	added.recordConfirmation(origin)
 	e.Store.Write(func(err error) {
 		switch {
 		case e.carried.Get(p.ID) != added:
@@ -97,27 +129,24 @@ func (e *Endpoint) releaseParcel(id ID) {
 	}
 }
 
-// passOnCarriedParcels submits the parcels to a drone, maydays first. Without one, it gives each to the peers among its recipients,
-// or among the command posts if it is to all hands.
-func (e *Endpoint) passOnCarriedParcels(links []mesh.Link, peers []mesh.NodeID, now time.Duration) {
-	e.selectDrone(links)
-	posts := slices.DeleteFunc(slices.Clone(peers), func(id mesh.NodeID) bool {
-		certificate, _ := e.Keyring.GetCertificate(id)
-		return certificate.Role != identity.RoleCommandPost
-	})
+// passOnCarriedParcels submits the maydays, or else the other parcels, to a drone. Until one has released a parcel, the carrier also
+// gives it to its recipients.
+func (e *Endpoint) passOnCarriedParcels(isMayday bool, peers []mesh.NodeID, now time.Duration) {
 	submissionCount := 0
-	for _, isMayday := range [...]bool{true, false} {
-		for id, p := range e.carried.All() {
-			switch current := p.attempts[e.drone]; {
-			case p.IsMayday != isMayday:
-			case e.Keyring.IsRevoked(id.Sender.ID):
-				e.releaseParcel(id)
-			case e.drone == 0:
-				e.sendToRecipients(p, peers, posts, now)
-			case submissionCount < maxSubmissionsPerPass && (current == nil || now >= current.dueAt):
-				submissionCount++
-				e.sendIfDue(p, e.drone, now)
-			}
+	for id, p := range e.carried.All() {
+		if p.IsMayday != isMayday {
+			continue
+		}
+		if e.Keyring.IsRevoked(id.Sender.ID) {
+			e.releaseParcel(id)
+			continue
+		}
+		if e.drone != 0 && submissionCount < maxSubmissionsPerPass && e.sendIfDue(p, e.drone, now) {
+			submissionCount++
+			p.submissionCount++
+		}
+		if e.drone == 0 || p.submissionCount > maxPromptSubmissionCount {
+			e.sendToRecipients(p, peers, now)
 		}
 	}
 }
@@ -142,14 +171,42 @@ func (e *Endpoint) selectDrone(links []mesh.Link) {
 	}
 }
 
-func (e *Endpoint) sendToRecipients(p *parcelState, peers, posts []mesh.NodeID, now time.Duration) {
+// sendToRecipients sends p at once to the named recipients among peers, or to the command posts if it is to all hands. The other peers, and
+// the recipients behind a drone, get it at the rate of offerParcel, and only once the source of p, which serves them, is out of reach.
+func (e *Endpoint) sendToRecipients(p *parcelState, peers []mesh.NodeID, now time.Duration) {
+	isPeer := func(id mesh.NodeID) bool {
+		_, isFound := slices.BinarySearch(peers, id)
+		return isFound
+	}
 	recipients := p.Recipients
 	if len(recipients) == 0 {
-		recipients = posts
+		recipients = e.listPosts(now)
 	}
 	for _, id := range recipients {
-		if _, isInReach := slices.BinarySearch(peers, id); isInReach && id != p.ID.Sender.ID {
+		if isPeer(id) {
 			e.sendIfDue(p, id, now)
 		}
 	}
+	if isPeer(p.source) {
+		return
+	}
+	if e.drone != 0 {
+		e.offerParcel(p, recipients, now)
+	}
+	if len(p.Recipients) == 0 {
+		e.offerParcel(p, e.rankedPeers, now)
+	}
+}
+
+// listPosts returns the command posts as of the latest reopenInterval.
+func (e *Endpoint) listPosts(now time.Duration) []mesh.NodeID {
+	if now >= e.postsExpiryTime {
+		e.posts, e.postsExpiryTime = e.posts[:0], now+reopenInterval
+		for certificate := range e.Keyring.All() {
+			if certificate.Role == identity.RoleCommandPost {
+				e.posts = append(e.posts, certificate.ID)
+			}
+		}
+	}
+	return e.posts
 }

@@ -16,6 +16,9 @@ const (
 	passInterval = 100 * time.Millisecond
 	// An unanswered parcel is sent again after minRetryInterval, which doubles up to maxRetryInterval.
 	minRetryInterval, maxRetryInterval = 250 * time.Millisecond, 8 * time.Second
+	// A mayday waits while maxMaydayBacklogBytes of urgent data are queued toward its destination, and another parcel while maxBacklogBytes are.
+	// Parcels are further copies, so they must not congest the link that the originals and the joins of relayed handhelds need.
+	maxBacklogBytes, maxMaydayBacklogBytes = 4 << 10, 16 << 10
 )
 
 // Network is the part of the routing layer that an Endpoint uses.
@@ -27,12 +30,13 @@ type Network interface {
 
 // Messages is the owner of a handheld's outbox and inbox.
 type Messages interface {
-	// ListUnstored returns at most limit urgent messages that are not stored on two drones, and that BuildParcel accepts.
-	ListUnstored(limit int) []ID
+	// ListUnstored returns the messages that are not stored on two drones and that BuildParcel accepts: first at most urgentLimit
+	// maydays and urgent ones, and then at most predecessorLimit ordinary ones for which those wait.
+	ListUnstored(urgentLimit, predecessorLimit int) []ID
 	// BuildParcel returns the message id with its age. Its Data may exceed MaxDataBytes, and it is then not carried.
 	BuildParcel(id ID) (Parcel, time.Duration)
-	// OpenParcel puts an authentic parcel for this handheld into the inbox.
-	OpenParcel(p *Parcel, age time.Duration)
+	// OpenParcel puts an authentic parcel for this handheld into the inbox. It is called again until isPending is false.
+	OpenParcel(p *Parcel, age time.Duration) (isPending bool)
 }
 
 // Config holds the dependencies of an Endpoint.
@@ -47,12 +51,16 @@ type Config struct {
 // Endpoint is a handheld's side: the sender of its own parcels, and a carrier of others'. All its methods run on the event loop.
 type Endpoint struct {
 	Config
-	own, carried ordered.Map[ID, *parcelState]
-	passTime     time.Duration
+	own, carried         ordered.Map[ID, *parcelState]
+	passTime, reopenTime time.Duration
 	// drone is the one to which the carried parcels go, or 0.
 	drone mesh.NodeID
-	// peers holds the time since which each direct peer has been in reach, while there are own parcels.
-	peers map[mesh.NodeID]time.Duration
+	// peers holds the time since which each direct peer has been in reach, while there are parcels. See rankPeers for rankedPeers.
+	peers       map[mesh.NodeID]time.Duration
+	rankedPeers []mesh.NodeID
+	// posts is the result of listPosts until postsExpiryTime.
+	posts           []mesh.NodeID
+	postsExpiryTime time.Duration
 }
 
 // parcelState is a parcel that this handheld passes on.
@@ -60,12 +68,22 @@ type parcelState struct {
 	Parcel
 	signed    []byte
 	createdAt time.Duration
-	isSynced  bool // of a carried one
+	// These describe a carried one. source is the handheld that has sent it, or 0 after a restart.
+	isSynced, isInboxPending bool
+	source                   mesh.NodeID
+	submissionCount          int
 	// confirmed lists the handhelds that have synced it, and attempts those, or the drone, that have yet to answer.
 	confirmed []mesh.NodeID
 	attempts  map[mesh.NodeID]*attempt
-	// carrierTime is from when an own parcel goes to a further carrier, once it has promptCarrierCount.
+	// carrierTime is from when the parcel goes to a further handheld, once it has promptCarrierCount.
 	carrierTime time.Duration
+}
+
+func (p *parcelState) recordConfirmation(id mesh.NodeID) {
+	if !slices.Contains(p.confirmed, id) {
+		p.confirmed = append(p.confirmed, id)
+		delete(p.attempts, id)
+	}
 }
 
 type attempt struct {
@@ -75,7 +93,8 @@ type attempt struct {
 
 // NewEndpoint recovers the carried parcels from config.Store and registers with config.Network.
 func NewEndpoint(config Config) *Endpoint {
-	e := &Endpoint{Config: config, passTime: config.Environment.Clock.Now()}
+	now := config.Environment.Clock.Now()
+	e := &Endpoint{Config: config, passTime: now, reopenTime: now, postsExpiryTime: now}
 	e.loadParcels()
 	config.Network.Handle(mesh.ProtocolCourier, e.handleDatagram)
 	return e
@@ -89,22 +108,37 @@ func (e *Endpoint) Tick() {
 	}
 	e.passTime = now + passInterval
 	links, peers := e.Network.GetDroneLinks(), e.Network.ListDirectPeers()
+	carriers := peers
 	if len(links) > 0 {
-		peers = nil
+		carriers = nil
 	}
-	if len(peers) > 0 || e.own.Len() > 0 {
-		e.offerOwnParcels(peers, now)
+	var unstored []ID
+	if len(carriers) > 0 || e.own.Len() > 0 {
+		unstored = e.updateOwnParcels()
 	}
-	if e.carried.Len() > 0 {
-		e.passOnCarriedParcels(links, peers, now)
+	if len(unstored) == 0 && e.carried.Len() == 0 {
+		e.peers = nil
+		return
 	}
+	e.rankedPeers = e.rankPeers(peers, now)
+	e.selectDrone(links)
+	e.reopenParcels(now)
+	e.passOnCarriedParcels(true, peers, now)
+	if len(carriers) > 0 {
+		e.offerOwnParcels(unstored, now)
+	}
+	e.passOnCarriedParcels(false, peers, now)
 }
 
-// sendIfDue sends p to destination, unless that has confirmed it or has had too little time to answer.
-func (e *Endpoint) sendIfDue(p *parcelState, destination mesh.NodeID, now time.Duration) {
-	current := p.attempts[destination]
-	if current != nil && now < current.dueAt || slices.Contains(p.confirmed, destination) {
-		return
+// sendIfDue sends p to destination, unless that has it, has had too little time to answer, or is behind a congested link.
+func (e *Endpoint) sendIfDue(p *parcelState, destination mesh.NodeID, now time.Duration) (isSent bool) {
+	current, backlogLimit := p.attempts[destination], maxBacklogBytes
+	if p.IsMayday {
+		backlogLimit = maxMaydayBacklogBytes
+	}
+	if current != nil && now < current.dueAt || destination == p.ID.Sender.ID || destination == e.Environment.Self.ID ||
+		slices.Contains(p.confirmed, destination) || e.Network.GetBacklog(destination, mesh.ClassUrgent) >= backlogLimit {
+		return false
 	}
 	if current == nil {
 		current = &attempt{}
@@ -113,6 +147,7 @@ func (e *Endpoint) sendIfDue(p *parcelState, destination mesh.NodeID, now time.D
 	current.count, current.dueAt = current.count+1, now+e.Environment.ComputeBackoff(minRetryInterval, current.count, maxRetryInterval)
 	e.Environment.Counters["courier_parcels_sent"]++
 	sendParcel(e.Network, destination, p.signed, now-p.createdAt)
+	return true
 }
 
 func (e *Endpoint) handleDatagram(origin mesh.Peer, payload []byte) {
@@ -126,9 +161,8 @@ func (e *Endpoint) handleDatagram(origin mesh.Peer, payload []byte) {
 	case kind == kindCarried && origin.ID.IsHandheld():
 		id := readID(reader)
 		for _, p := range [...]*parcelState{e.own.Get(id), e.carried.Get(id)} {
-			if p != nil && !slices.Contains(p.confirmed, origin.ID) {
-				p.confirmed = append(p.confirmed, origin.ID)
-				delete(p.attempts, origin.ID)
+			if p != nil {
+				p.recordConfirmation(origin.ID)
 			}
 		}
 	case kind == kindReleased && origin.ID.IsDrone():

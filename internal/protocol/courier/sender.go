@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// maxParcelsPerSender bounds the parcels of one sender, there and on each carrier.
-	maxParcelsPerSender = 16
+	// A sender offers maxUrgentCount maydays and urgent messages, which is the most that a carrier takes of it, and maxPredecessorCount ordinary ones.
+	maxUrgentCount, maxPredecessorCount = maxCarriedCount / 2, 16
 	// A parcel goes to promptCarrierCount handhelds at once, and then to a further one every carrierInterval. Those that have come into reach
 	// last go first, because they are the likeliest to leave again.
 	promptCarrierCount, carrierInterval = 8, time.Second
@@ -25,18 +25,18 @@ func (e *Endpoint) ListCarriers(id ID) []mesh.NodeID {
 	return nil
 }
 
-func (e *Endpoint) offerOwnParcels(peers []mesh.NodeID, now time.Duration) {
-	unstored := e.Messages.ListUnstored(maxParcelsPerSender)
+// updateOwnParcels deletes the own parcels that need no carrier any more, and returns the messages that do.
+func (e *Endpoint) updateOwnParcels() []ID {
+	unstored := e.Messages.ListUnstored(maxUrgentCount, maxPredecessorCount)
 	for id := range e.own.All() {
 		if !slices.Contains(unstored, id) {
 			e.own.Delete(id)
 		}
 	}
-	if len(unstored) == 0 || len(peers) == 0 {
-		e.peers = nil
-		return
-	}
-	peers = e.rankPeers(peers, now)
+	return unstored
+}
+
+func (e *Endpoint) offerOwnParcels(unstored []ID, now time.Duration) {
 	for _, id := range unstored {
 		p := e.own.Get(id)
 		if p == nil {
@@ -45,7 +45,7 @@ func (e *Endpoint) offerOwnParcels(peers []mesh.NodeID, now time.Duration) {
 			e.own.Set(id, p)
 		}
 		if len(p.Data) <= MaxDataBytes {
-			e.offerParcel(p, peers, now)
+			e.offerParcel(p, e.rankedPeers, now)
 		}
 	}
 }
@@ -74,8 +74,9 @@ func (e *Endpoint) offerParcel(p *parcelState, peers []mesh.NodeID, now time.Dur
 		case p.attempts[id] != nil:
 			e.sendIfDue(p, id, now)
 		case len(p.confirmed)+len(p.attempts) < promptCarrierCount || now >= p.carrierTime:
-			p.carrierTime = now + carrierInterval
-			e.sendIfDue(p, id, now)
+			if e.sendIfDue(p, id, now) {
+				p.carrierTime = now + carrierInterval
+			}
 		}
 	}
 }

@@ -19,23 +19,26 @@ const minParcelAge = 300 * time.Millisecond
 // courierMessages is an Endpoint as package courier sees it.
 type courierMessages Endpoint
 
-// ListUnstored implements courier.Messages. It includes the messages for which an urgent one waits, and puts the latest maydays first.
-func (e *courierMessages) ListUnstored(limit int) []courier.ID {
-	var maydays, others []courier.ID
+// ListUnstored implements courier.Messages. Beyond urgentLimit it keeps the latest, because carriers have had the earlier ones for longer.
+func (e *courierMessages) ListUnstored(urgentLimit, predecessorLimit int) []courier.ID {
+	var maydays, urgent, predecessors []courier.ID
 	now := e.port.Clock.Now()
 	for _, m := range e.outbox.open.All() {
 		// Every handheld has the key of a message to a large team, so a carrier could read it.
 		isPrivate := m.isAllHands() || !m.hasAudience()
 		switch {
 		case !m.isUrgent || m.state != Queued || m.isContentLost || !isPrivate || now-m.queuedAt < minParcelAge || m.countUndelivered() == 0:
+		case len(m.Body) > courier.MaxDataBytes:
 		case m.isMayday():
 			maydays = append(maydays, courier.ID(m.id))
-		case len(others) < limit:
-			others = append(others, courier.ID(m.id))
+		case m.Urgent:
+			urgent = append(urgent, courier.ID(m.id))
+		case len(predecessors) < predecessorLimit:
+			predecessors = append(predecessors, courier.ID(m.id))
 		}
 	}
-	maydays = maydays[max(len(maydays)-limit, 0):]
-	return append(maydays, others[:min(len(others), limit-len(maydays))]...)
+	maydays = maydays[max(len(maydays)-urgentLimit, 0):]
+	return slices.Concat(maydays, urgent[max(len(maydays)+len(urgent)-urgentLimit, 0):], predecessors)
 }
 
 // BuildParcel implements courier.Messages.
@@ -67,12 +70,19 @@ func decodeParcel(p *courier.Parcel) *envelope {
 }
 
 // OpenParcel implements courier.Messages. The receipt goes to the sender, if that is in reach.
-func (e *courierMessages) OpenParcel(p *courier.Parcel, age time.Duration) {
-	if sealed := decodeParcel(p); sealed != nil {
-		origin := replyTarget{id: p.ID.Sender.ID, isLog: len(p.Recipients) == 0}
-		// A handheld that was enrolled after a message to all hands is no recipient, and only carries it.
-		_ = e.receiver.takeEnvelope(origin, sealed, offer{age: age, isAgeExact: age < courier.UnknownAge, isStale: true}, false)
+func (e *courierMessages) OpenParcel(p *courier.Parcel, age time.Duration) (isPending bool) {
+	r, sealed := e.receiver, decodeParcel(p)
+	if sealed == nil || r.inbox.contains(sealed.id) {
+		return false
 	}
+	// A parcel shows that its sender had no drone. Without a drone here either, a predecessor that no carrier has is behind a partition.
+	if blocked := r.arrivals.findArrival(sealed.id); blocked != nil && !r.canReach(sealed.id.Sender.ID) &&
+		!r.isNext(blocked) && r.arrivals.findArrival(blocked.predecessor) == nil {
+		blocked.blockedTime += r.Clock.Now() - blocked.heardAt
+	}
+	origin := replyTarget{id: p.ID.Sender.ID, isLog: len(p.Recipients) == 0}
+	// A handheld that was enrolled after a message to all hands is no recipient, and only carries it.
+	return r.takeEnvelope(origin, sealed, offer{age: age, isAgeExact: age < courier.UnknownAge, isStale: true}, false) == nil
 }
 
 // GetCarriedCount returns the number of other handhelds' urgent messages that this one carries to a drone.
