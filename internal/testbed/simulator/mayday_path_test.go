@@ -28,7 +28,7 @@ var pathPost, pathSender, pathCarrier, pathMedic = mesh.HandheldID(0), mesh.Hand
 func newGraphFixture(t *testing.T, handheldCount int, graph string) *fixture {
 	var handhelds []string
 	for index := range handheldCount { // a group shares one process
-		handhelds = append(handhelds, fmt.Sprintf("{name: team%d, count: 1, walk_mps: 0, placement: {kind: point, at: [300, 300], radius_m: 10}}", index))
+		handhelds = append(handhelds, fmt.Sprintf("{name: team%d, count: 1, walk_mps: 0, placement: {kind: point, at: [%d, 300], radius_m: 1}}", index, 300+10*index))
 	}
 	parsed, err := scenario.Parse(fmt.Sprintf(`
 seed: 1
