@@ -32,7 +32,7 @@ type spaceBudget struct {
 	poolBytes int64
 	// exhaustedAtBytes is the lowest GetUsedBytes since the disk last had space. The reserves count from it.
 	exhaustedAtBytes int64
-	// isImporting admits whatever the disk really takes. The records of a backup had all been admitted, some to the reserves.
+	// isImporting selects admitsImport. The records of a backup had all been admitted, some to the reserves.
 	isImporting bool
 
 	diskReserves, capacityReserves reserves
@@ -83,9 +83,16 @@ func (b *spaceBudget) getFreeCapacity() int64 {
 	return b.engine.config.CapacityBytes - b.engine.GetUsedBytes()
 }
 
+// admitsImport reports whether the log can take next, and the disk then still has space for the log's head and its reserve.
+func (b *spaceBudget) admitsImport(next *write) bool {
+	e := b.engine
+	limitBytes := b.poolBytes + b.archiveUsage.FileBytes - (wal.ReserveSegmentCount+1)*e.config.SegmentBytes
+	return e.GetUsedBytes()+next.growthBytes <= limitBytes && (!e.log.IsDiskFull() || e.log.LeavesSpare(next.items))
+}
+
 // admitsWrite reports whether next, whose values have valueBytes, fits. If so, it charges next to its reserve.
 func (b *spaceBudget) admitsWrite(next *write, valueBytes int64) bool {
-	if b.isImporting && (!b.engine.log.IsDiskFull() || b.engine.log.LeavesSpare(next.items)) {
+	if b.isImporting && b.admitsImport(next) {
 		return true
 	}
 	config, usedBytes, writableBytes := &b.engine.config, b.engine.GetUsedBytes(), b.getWritableBytes()

@@ -34,6 +34,7 @@ A mayday from TAK has about 40 more bytes. After a restore, a TAK device that re
 ## Tests
 
 `console/catch_up_state_test.go`, `tak/restore_test.go` and `service/restored_report_test.go`.
+`console/five_ways_test.go` runs seeded histories with phones undisturbed, and with a restart, a restore, a blank disk and a replacement. It has no TAK.
 
 ## Open
 

@@ -8,7 +8,7 @@ An independent test of administration, and a tester who followed the documents, 
 | A camera's backup restored a damaged store, and a copy's camera store was not checked | The pattern of store names lacked `cam` | The pattern has it. A reader also drops the live files that the sixth release put into such a backup |
 | An interrupted copy restored as 0 records | It was opened as a new store | A copy without a log, or of format 5 or later without its watermark, has a loss. So has a camera's store without its drone's |
 | A copy over the old directory raised no fault | It replaced every log file | Each start and stop raises a number in the content of one file and in the name of another. An older copy lowers only the content |
-| The backup of a full disk did not fit that disk | The import obeyed the margin for new data, left the ends of its log files empty, and did none of a full store's background work | It admits what the disk takes, ends each batch with the log's head, and reclaims space before it gives up |
+| The backup of a full disk did not fit that disk | The import obeyed the margin for new data, left the ends of its log files empty, and did none of a full store's background work | It admits what the disk takes beside the log's head and reserve, ends each batch with the log's head, and reclaims space before it gives up |
 | One unreadable file prevented every backup | Any error ended it | The file is skipped, and named in the last frame. `restore` deletes its beginning |
 | A killed restore could not be repeated | Nothing said which entries it had moved | It lists them first, and the removal of that list completes the restore |
 | A job command got the device's key through a link and a backup | The listing followed links | The files are read through `os.Root`, no link is followed, and each opened file is compared with the keys |
@@ -28,7 +28,8 @@ One small synced file at each start, beside the start, and at each stop. `restor
 
 ## Tests
 
-`field/backup_test.go` and `store/full_backup_test.go`.
+`field/backup_test.go` and `store/full_backup_test.go`. The trial `failed_restores` expected a disk of 36 MiB to refuse 27.5 MiB of records, which was this bug. It now requires a complete restore there, and a refusal at 32 MiB.
+That refusal caught a first version of the fix, which left the log only two files.
 
 ## Open
 

@@ -3,6 +3,7 @@
 import contextlib
 import hashlib
 import http.client
+import json
 import pathlib
 import random
 import subprocess
@@ -115,9 +116,13 @@ def run_failed_restores(trial: Trial) -> None:
         require_refused_restore(trial, trial.write_file("truncated.backup", content[:offset]), trial.directory / "absent", "backup")
         require_refused_restore(trial, trial.write_file("flipped.backup", content[:offset] + bytes([content[offset] ^ 1]) + content[offset + 1:]), trial.directory / "absent", "backup")
     small_disk.mkdir()
-    for size_mib in (1, 13, 24, 36):
+    for size_mib in (1, 13, 24, 32):
         subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size_mib}m", "tmpfs", small_disk], check=True)
         require_refused_restore(trial, backup, small_disk, "full")
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=36m", "tmpfs", small_disk], check=True)  # the records and the store's 8 MiB just fit
+    record_counts = [json.loads(swarm.run_command("restore", "--json", str(source), str(directory)).stdout)["record_count"]
+                     for source, directory in ((backup, small_disk), (small_disk, trial.directory / "verified"))]
+    trial.require("restore-complete", record_counts[1] >= record_counts[0], "a disk of 36 MiB has %d of %d records", record_counts[1], record_counts[0])
     completed = swarm.run_command("restore", str(backup), str(target))
     trial.require("restore-refuses", completed.returncode and "not empty" in completed.stderr, "a restore over a running node exited with %d", completed.returncode)
     swarm.set_links("d0-d1 h1-d0")
