@@ -15,7 +15,7 @@ func (c *Client) OpenBackup(ctx context.Context) (io.ReadCloser, error) {
 	if err != nil {
 		return nil, err
 	}
-	response, err := c.httpClient.Do(request)
+	response, err := c.httpClients[transportKind{}].Do(request)
 	if err != nil {
 		return nil, fmt.Errorf("%w at %s: %w", ErrUnreachable, c.endpoint.URL, errors.Unwrap(err))
 	}

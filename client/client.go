@@ -10,7 +10,6 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/tls"
-	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -48,9 +47,8 @@ type Client struct {
 	// RetryTimeout is how long a call is retried while the API is unreachable. New sets 5 s.
 	RetryTimeout time.Duration
 
-	endpoint   Endpoint
-	httpClient *http.Client
-	scanClient *http.Client // has scanTimeout
+	endpoint    Endpoint
+	httpClients map[transportKind]*http.Client
 }
 
 // New returns a client of endpoint. It makes no request.
@@ -59,15 +57,7 @@ func New(endpoint Endpoint) *Client {
 	if !strings.Contains(endpoint.URL, "://") {
 		endpoint.URL = "http://" + endpoint.URL
 	}
-	// The transport uses no proxy, which would see the token.
-	transport := &http.Transport{MaxIdleConnsPerHost: 64, IdleConnTimeout: 30 * time.Second, ResponseHeaderTimeout: silenceTimeout}
-	if endpoint.Certificate != "" {
-		transport.TLSClientConfig = &tls.Config{RootCAs: x509.NewCertPool()}
-		transport.TLSClientConfig.RootCAs.AppendCertsFromPEM([]byte(endpoint.Certificate)) // without a valid one, every handshake fails
-	}
-	scanTransport := transport.Clone()
-	scanTransport.ResponseHeaderTimeout = scanTimeout
-	return &Client{RetryTimeout: 5 * time.Second, endpoint: endpoint, httpClient: &http.Client{Transport: transport}, scanClient: &http.Client{Transport: scanTransport}}
+	return &Client{RetryTimeout: 5 * time.Second, endpoint: endpoint, httpClients: newHTTPClients(endpoint.Certificate)}
 }
 
 // call describes one API request.
@@ -116,6 +106,9 @@ func (c *Client) requestBytes(ctx context.Context, call call) ([]byte, error) {
 		wasServed := isConnected.Load() && duration >= minServedDuration && (isLongPoll && duration < silenceTimeout || call.mayScan && duration < scanTimeout)
 		if retryDeadline.IsZero() || wasServed {
 			retryDeadline = time.Now().Add(c.RetryTimeout)
+			if !isConnected.Load() { // the wait for a connection is a part of the outage
+				retryDeadline = startTime.Add(c.RetryTimeout)
+			}
 		}
 		if !time.Now().Before(retryDeadline) {
 			return nil, err
@@ -131,11 +124,7 @@ func NewIdempotencyKey() string { return fmt.Sprintf("%x-%s", time.Now().UnixMil
 
 // sendRequest makes one attempt, and returns the body of a 2xx response.
 func (c *Client) sendRequest(request *http.Request, mayScan bool) (body []byte, isTransient bool, err error) {
-	httpClient := c.httpClient
-	if mayScan {
-		httpClient = c.scanClient
-	}
-	response, err := httpClient.Do(request)
+	response, err := c.httpClients[transportKind{mayScan, request.ContentLength > maxBufferedBodyBytes}].Do(request)
 	if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted {
 		return nil, false, fmt.Errorf("%w at %s: expected the certificate that the handheld serves at /certificate.crt: %w", ErrUnreachable, c.endpoint.URL, errors.Unwrap(err))
 	} else if err != nil {

@@ -77,9 +77,10 @@ type PositionList struct {
 
 // Handheld acts as one handheld. It is safe for concurrent use.
 type Handheld struct {
-	client     *Client
-	path       string
-	readerName string // see WithReader
+	client       *Client
+	path         string
+	readerName   string            // see WithReader
+	handleOutage func(cause error) // see WithOutageHandler
 }
 
 // GetHandheld returns the handle of the handheld that has name as its callsign or ID, or of the

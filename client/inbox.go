@@ -194,19 +194,22 @@ func (h *Handheld) ListDeliveries(ctx context.Context, query HistoryQuery) ([]De
 }
 
 // FollowInbox yields every delivery after the cursor, in order and once, and then each new one. Between them it
-// yields the repeats of maydays, which have IsRepeat, and the messages with a Flag. It waits out restarts of the handheld. It ends after yielding an error
-// other than ErrInboxGap, such as that of ctx. It acknowledges what it has yielded, unless the cursor
+// yields the repeats of maydays, which have IsRepeat, and the messages with a Flag. It waits out restarts of the handheld and outages; see WithOutageHandler.
+// It ends after yielding an error other than ErrInboxGap, such as that of ctx or of an untrusted certificate.
+// It acknowledges what it has yielded, unless the cursor
 // skips an unacknowledged entry.
 func (h *Handheld) FollowInbox(ctx context.Context, after uint64) iter.Seq2[Delivery, error] {
 	return func(yield func(Delivery, error) bool) {
 		for hasReadEarlier := false; ; {
-			page, err := h.ReadInbox(ctx, InboxQuery{After: after, Wait: longPollDuration, HasReadEarlier: hasReadEarlier})
-			if problem, ok := errors.AsType[*Problem](err); errors.Is(err, ErrUnreachable) || ok && problem.RetryAfter > 0 {
-				err = waitForDelay(ctx, retryInterval)
-				if err == nil {
-					continue
+			var page InboxPage
+			err := h.RetryUntilAvailable(ctx, func(isRetry bool) (err error) {
+				query := InboxQuery{After: after, Wait: longPollDuration, HasReadEarlier: hasReadEarlier}
+				if isRetry { // the outage handler learns of the recovery at once
+					query.Wait = 0
 				}
-			}
+				page, err = h.ReadInbox(ctx, query)
+				return err
+			})
 			if err != nil {
 				yield(Delivery{}, err)
 				return

@@ -106,7 +106,7 @@ func (p Profile) FindHandheld(ctx context.Context, name string) (*Handheld, erro
 		probe := New(endpoint)
 		probe.RetryTimeout = 0
 		_, err := probe.GetHandheld(name).GetStatus(ctx)
-		probe.httpClient.CloseIdleConnections()
+		probe.httpClients[transportKind{}].CloseIdleConnections()
 		if err == nil {
 			return New(endpoint).GetHandheld(name), nil
 		}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,12 +11,10 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/vuhara/swarmnet/client"
-	"github.com/vuhara/swarmnet/internal/base/realtime"
 )
 
 type inboxOptions struct {
@@ -56,7 +55,13 @@ func (o *inboxOptions) runCommand(command *cobra.Command, _ []string) error {
 	if err != nil {
 		return err
 	}
-	handheld = handheld.WithReader(o.readerName)
+	handheld = handheld.WithReader(o.readerName).WithOutageHandler(func(cause error) {
+		if cause == nil {
+			command.PrintErrln("The handheld answers again.")
+		} else {
+			command.PrintErrf("warning: %s; no message or mayday is shown until it answers\n", escapeText(cause.Error()))
+		}
+	})
 	cursor, err := o.printBacklog(command, handheld)
 	if err != nil || !o.shouldFollow {
 		return err
@@ -87,23 +92,24 @@ func (o *inboxOptions) printDelivery(command *cobra.Command, handheld *client.Ha
 }
 
 // callHandheld returns the error of call. With --follow, it repeats call until the handheld is reachable.
-func (o *inboxOptions) callHandheld(ctx context.Context, call func() error) error {
-	for {
-		err := call()
-		if !o.shouldFollow || !errors.Is(err, client.ErrUnreachable) {
+func (o *inboxOptions) callHandheld(ctx context.Context, handheld *client.Handheld, call func() error) (err error) {
+	if !o.shouldFollow {
+		return call()
+	}
+	outageErr := handheld.RetryUntilAvailable(ctx, func(bool) error {
+		if err = call(); errors.Is(err, client.ErrUnreachable) {
 			return err
 		}
-		if !realtime.Sleep(ctx, time.Second) {
-			return ctx.Err()
-		}
-	}
+		return nil // a refusal is not retried, because a later message may be a mayday
+	})
+	return cmp.Or(outageErr, err)
 }
 
 // savePhoto fetches the full picture of a large photo. If that fails, it saves the thumbnail under another name.
 func (o *inboxOptions) savePhoto(command *cobra.Command, handheld *client.Handheld, delivery client.Delivery) (err error) {
 	name, picture := filepath.Base(delivery.ID), delivery.Bytes
 	if delivery.Attachment != "" {
-		err = o.callHandheld(command.Context(), func() (err error) {
+		err = o.callHandheld(command.Context(), handheld, func() (err error) {
 			picture, err = handheld.GetAttachment(command.Context(), delivery.Attachment, 0)
 			return err
 		})
@@ -122,7 +128,7 @@ func (o *inboxOptions) printBacklog(command *cobra.Command, handheld *client.Han
 	output := bufio.NewWriter(command.OutOrStdout())
 	for query := o.query; ; query.After, query.Tail = cursor, 0 {
 		var page client.InboxPage
-		err := o.callHandheld(command.Context(), func() (err error) {
+		err := o.callHandheld(command.Context(), handheld, func() (err error) {
 			page, err = handheld.ReadInbox(command.Context(), query)
 			return err
 		})
@@ -142,7 +148,7 @@ func (o *inboxOptions) printBacklog(command *cobra.Command, handheld *client.Han
 		}
 		cursor, err = page.NextCursor, output.Flush()
 		if err == nil && query.Tail == 0 && query.After <= page.ReadCursor {
-			err = o.callHandheld(command.Context(), func() error { return handheld.AcknowledgeInbox(command.Context(), cursor) })
+			err = o.callHandheld(command.Context(), handheld, func() error { return handheld.AcknowledgeInbox(command.Context(), cursor) })
 			if _, isProblem := errors.AsType[*client.Problem](err); isProblem { // a later message may be a mayday
 				command.PrintErrf("warning: these messages are not acknowledged, and may be shown again: %s\n", escapeText(err.Error()))
 				err = nil

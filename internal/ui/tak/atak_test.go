@@ -78,7 +78,7 @@ func TestContactLifetimeIsTheRemainderAndAnAbsentContactIsRepeated(t *testing.T)
 	handheld := swarm.GetHandheld(inprocess.Alpha1)
 	other, position := swarm.GetHandheld(inprocess.Alpha2).GetContact(), &client.Position{Latitude: 1, Longitude: 2}
 	server, connection := net.Pipe()
-	d, s := newTestDevice(t, connection), newSession(&Gateway{config: Config{Handheld: handheld}}, server, inprocess.Logger)
+	d, s := newTestDevice(t, connection), newSession(&Gateway{config: Config{Handheld: handheld}}, server, &countingSocket{Conn: server}, inprocess.Logger)
 	start := time.Now()
 	for _, step := range []struct {
 		elapsed, expectedLifetime time.Duration

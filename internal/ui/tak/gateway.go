@@ -112,13 +112,14 @@ func (g *Gateway) Serve(ctx context.Context) error {
 
 func (g *Gateway) serveConnection(ctx context.Context, connection *httpserver.Connection, logger *slog.Logger) {
 	defer func() { _ = connection.Close() }()
-	stream, err := g.authenticateConnection(ctx, connection)
+	socket := &countingSocket{Conn: connection}
+	stream, err := g.authenticateConnection(ctx, socket)
 	if err != nil {
 		logger.Warn("refusing TAK client that failed the TLS handshake", "error", err.Error())
 		return
 	}
 	logger.Info("TAK client connected")
-	logger.Info("TAK client disconnected", "cause", newSession(g, stream, logger).serveConnection(ctx, func() { g.recordActivity(connection) }))
+	logger.Info("TAK client disconnected", "cause", newSession(g, stream, socket, logger).serveConnection(ctx, func() { g.recordActivity(connection) }))
 	g.clientMutex.Lock()
 	defer g.clientMutex.Unlock()
 	g.clients.Delete(connection)

@@ -80,7 +80,7 @@ func (s *session) forwardChat(ctx context.Context, after, last uint64) (cursor u
 			return after, err
 		}
 		after, hasMore = min(page.NextCursor, last), page.HasMore
-		s.writtenCursor.Store(after)
+		s.receipts.addCheckpoint(after)
 	}
 	return after, nil
 }

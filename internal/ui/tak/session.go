@@ -7,7 +7,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net"
 	"strings"
@@ -54,8 +53,7 @@ type session struct {
 
 	device     atomic.Pointer[device]
 	identified chan struct{} // closed by the first position event
-	// writtenCursor is the inbox cursor up to which events were written to the connection.
-	writtenCursor atomic.Uint64
+	receipts   receiptTracker
 
 	// anonymousID stands for the device until it has sent its UID.
 	anonymousID string
@@ -82,10 +80,10 @@ type session struct {
 	refused     map[string]bool // the type and UID of each event that the device was told is not relayed
 }
 
-func newSession(g *Gateway, connection net.Conn, logger *slog.Logger) *session {
+func newSession(g *Gateway, connection net.Conn, socket *countingSocket, logger *slog.Logger) *session {
 	s := &session{
 		handheld: service.User{Handheld: g.config.Handheld}, incidents: g.config.Incidents, alerts: &g.alerts, findingUIDs: &g.findingUIDs,
-		connection: connection, logger: logger, identified: make(chan struct{}), sends: make(chan pendingSend, maxPendingSends),
+		connection: connection, receipts: receiptTracker{socket: socket}, logger: logger, identified: make(chan struct{}), sends: make(chan pendingSend, maxPendingSends),
 		anonymousID: rand.Text(), changedFindings: make(chan string, maxFindingMarkers),
 		announcements: map[string]announcement{}, relayed: map[string]relayedContent{}, refused: map[string]bool{},
 	}
@@ -142,9 +140,10 @@ func (s *session) readEvents(ctx context.Context, recordActivity func()) error {
 	reader := newEventReader(s.connection)
 	for {
 		received, err := reader.readEvent()
-		if err == nil || errors.Is(err, io.EOF) {
-			s.saveCursor(ctx)
+		if err == nil {
+			s.receipts.recordDeviceEvent()
 		}
+		s.saveCursor(ctx) // also at the end, because a checkpoint may have followed the event that confirms it
 		if err != nil {
 			return err
 		}
@@ -160,15 +159,14 @@ func (s *session) reportFailure(cause error) error {
 	return s.writeEvent(newNotice(rand.Text(), "Not sent: "+cause.Error()))
 }
 
-// saveCursor runs when the device shows that it is still connected. A successful write shows nothing:
-// chat that went into a dead connection is sent again on the next one.
+// saveCursor stores the cursor that the device has confirmed. Later chat is sent again on the next connection.
 func (s *session) saveCursor(ctx context.Context) {
 	select {
 	case <-s.outputDone: // the device sent the event before the failure
 		return
 	default:
 	}
-	if cursor := s.writtenCursor.Load(); cursor != 0 && s.savedCursor.Swap(cursor) != cursor {
+	if cursor := s.receipts.getCursor(); cursor != 0 && s.savedCursor.Swap(cursor) != cursor {
 		s.handheld.Records.SaveState(cursorName, binary.AppendUvarint(nil, cursor))
 		go func() { // the device's next event may be an emergency, which must not wait for this sync
 			if s.handheld.AcknowledgeInbox(context.WithoutCancel(ctx), cursor) != nil {
@@ -194,6 +192,7 @@ func (s *session) writeEvent(outgoing *event) error {
 	}
 	if s.writeErr == nil {
 		_, s.writeErr = s.connection.Write(encoded)
+		s.receipts.recordWrite(outgoing.Type)
 	}
 	return s.writeErr
 }
