@@ -71,8 +71,10 @@ func (e *entry) clone() *entry {
 // or an assignee.
 func (e *entry) getRank() float64 {
 	switch {
-	case e.kind == fold.KindMayday:
+	case e.kind == fold.KindMayday && e.status == client.ResponseNew:
 		return 4
+	case e.kind == fold.KindMayday:
+		return 3.5
 	case e.kind == fold.KindMessage && e.status == client.ResponseNew:
 		return 3
 	case e.verdict == client.VerdictNotPerson:

@@ -524,7 +524,7 @@ paths:
         - {name: bounds, in: query, schema: {type: string}, description: "LEFT,BOTTOM,RIGHT,TOP in metres from the mission's origin."}
         - {name: message_id, in: query, schema: {type: string}, description: Selects the incidents of these comma-separated messages.}
         - {name: group, in: query, schema: {type: string, enum: [batch]}, description: "Lists only the first incident of each batch, with a summary of the batch."}
-        - {name: order, in: query, schema: {type: string, enum: [change, probability], default: change}, description: "The order of probability has open maydays, new urgent messages, and confirmed or assigned incidents first, and whatever is not open last."}
+        - {name: order, in: query, schema: {type: string, enum: [change, probability], default: change}, description: "The order of probability has new maydays, other open maydays, new urgent messages, and confirmed or assigned incidents first, and whatever is not open last."}
         - {name: before, in: query, schema: {type: integer, format: int64}, description: The next_before of the previous page.}
         - {name: offset, in: query, schema: {type: integer}, description: "The number of matches to skip, for a grouped or ranked listing."}
         - {name: limit, in: query, schema: {type: integer, minimum: 1}, description: "Under /v1/console the default is all incidents. Otherwise it is 100, and the maximum 1,000."}

@@ -187,7 +187,12 @@ class SwarmMap extends MissionMap {
   listFitPoints() {
     const { view } = swarm;
     const corners = this.sectors.incidents.flatMap(({ marker }) => this.locateOutline(marker?.outline));
-    return view ? [view.command_post, ...corners, ...[...view.drones, ...view.pinned, ...loaded.extent].map((item) => item.at), ...view.handhelds.map(([, x, y]) => ({ x, y }))] : [];
+    return view ? [...this.listAnchorPoints(), ...corners, ...[...view.pinned, ...loaded.extent].map((item) => item.at)] : [];
+  }
+
+  listAnchorPoints() {
+    const { view } = swarm;
+    return view ? [view.command_post, ...view.drones.map(({ at }) => at), ...view.handhelds.map(([, x, y]) => ({ x, y }))] : [];
   }
 
   /** Leaves out the clusters of hazards, which have their own symbols. */

@@ -2,7 +2,7 @@
 
 import { setAlarms } from "/assets/alarm.js";
 import { createNode, getElement, render } from "/assets/dom.js";
-import { dismissEndings, listEndings } from "/assets/endings.js";
+import { dismissEndings, getEndingKey, listEndings } from "/assets/endings.js";
 import { formatCount, formatStatus, joinParts } from "/assets/format.js";
 import { INCIDENT_KINDS } from "/assets/map-style.js";
 import { onChange, scheduleRender } from "/assets/state.js";
@@ -11,6 +11,7 @@ import { openIncident } from "./details.js";
 import { formatHandling, formatSender, formatTitle } from "./format.js";
 import { createIncidentCard } from "./incidents.js";
 import { selectIncident } from "./listing.js";
+import { isCardVisible, reserveFirstCards } from "./pinned-layout.js";
 import { dismissFailure, listFailures } from "./responses.js";
 import { countUrgentMessages, swarm } from "./swarm.js";
 import { listTasksOf } from "./task-list.js";
@@ -26,6 +27,8 @@ const BURST_COUNT = 5;
 const firstAlarmIDs = {};
 /** @type {Set<string>} the alarm IDs of the maydays that the operator has silenced */
 let silencedIDs = new Set();
+/** @type {Set<string>} the keys of the listed endings whose cards were on the screen */
+const seenEndingKeys = new Set();
 let hasSilencedLoss = false;
 let findingAlarm = { cursor: 0, raisedAt: -Infinity };
 
@@ -56,9 +59,22 @@ function createFailureCard(failure) {
 
 /** @param {Incident} incident */
 function createEndingCard(incident) {
-  return createNode("article.entry", { key: incident.id, style: { "--entry-color": "var(--warning)" } },
+  return createNode("article.entry", { key: incident.id, "data-ending": getEndingKey(incident), style: { "--entry-color": "var(--warning)" } },
     createNode("button.link", { click: () => openIncident(incident) }, `${incident.state === "cancelled" ? "Cancelled" : "Withdrawn"}: ${incident.kind === "mayday" ? formatSender(incident) : formatTitle(incident)}`),
     incident.assignee && createNode("p", {}, `It was ${formatStatus({ ...incident, status: "assigned" }).replace("A", "a")}.`));
+}
+
+function recordSeenEndings() {
+  for (const card of document.querySelectorAll("[data-ending]")) if (isCardVisible(card)) seenEndingKeys.add(card.getAttribute("data-ending") ?? "");
+}
+
+/** The others then move into view. @param {Incident[]} endings */
+function dismissSeenEndings(endings) {
+  recordSeenEndings();
+  dismissEndings(endings.filter((incident) => seenEndingKeys.has(getEndingKey(incident))));
+  seenEndingKeys.clear();
+  getElement("endings").scrollTop = 0;
+  getElement("endings").scrollIntoView({ block: "nearest" });
 }
 
 /** Each group scrolls by itself, so that none can push another out of sight. @param {string} id @param {string} title @param {Children[]} cards @param {Children} button */
@@ -100,12 +116,14 @@ function renderPinned() {
       ...messages.map(createIncidentCard), ...(omittedCount ? [createNode("p.muted", {}, `${omittedCount} earlier ones follow as you acknowledge these.`)] : []),
     ]),
     createGroup("failed-actions", formatCount(listFailures().length, "failed action"), listFailures().map(createFailureCard)),
-    createGroup("endings", `${endings.length} ended by the sender`, endings.map(createEndingCard), createNode("button.small.guarded", { click: () => dismissEndings(endings) }, "OK")),
+    createGroup("endings", `${endings.length} ended by the sender`, endings.map(createEndingCard), createNode("button.small.guarded", { click: () => dismissSeenEndings(endings) }, "OK")),
     createGroup("handled-maydays", `${formatCount(handled.length, "mayday")} in progress`, handled.map(createHandledCard)));
+  reserveFirstCards();
   for (const [id, [first]] of Object.entries({ "new-maydays": maydays, "new-messages": messages })) {
-    if (first && getAlarmID(first) !== firstAlarmIDs[id]) getElement(id).scrollTop = 0;
+    if (first && getAlarmID(first) !== firstAlarmIDs[id]) getElement(id).scrollTop = getElement("pinned").scrollTop = 0;
     firstAlarmIDs[id] = first && getAlarmID(first);
   }
+  recordSeenEndings();
   if (likelyCursor > findingAlarm.cursor && performance.now() - findingAlarm.raisedAt > FINDING_ALARM_INTERVAL_MS) findingAlarm = { cursor: likelyCursor, raisedAt: performance.now() };
   setAlarms([
     ...unacknowledged.filter((incident) => !silencedIDs.has(getAlarmID(incident)))
@@ -117,4 +135,5 @@ function renderPinned() {
 }
 
 for (const type of ["click", "keydown"]) addEventListener(type, silenceLoss);
+getElement("pinned").addEventListener("scroll", recordSeenEndings, { capture: true });
 onChange(renderPinned);

@@ -12,5 +12,6 @@ export function rewindSavedCursors(cursor) {
   for (const delivery of listUnread()) if (delivery.cursor > cursor) limitReadCursor(getDeliveryAddress(delivery), cursor - 1);
   saveValue("read", readCursors);
   saveValue("unread", limitCursors(loadValue("unread", []), cursor));
+  for (const name of ["dismissed-endings.mayday", "dismissed-endings.survivor"]) saveValue(name, loadValue(name, /** @type {{cursor: number}[]} */ ([])).filter((ending) => ending.cursor <= cursor));
   for (const name of ["seen-alerts", "first-cursor", "answer-cursor", "ended-cursor.mayday", "ended-cursor.survivor"]) if (loadValue(name, 0) > cursor) saveValue(name, cursor);
 }

@@ -12,9 +12,13 @@ const ended = {};
 
 /** @param {Incident["kind"]} kind */
 const loadDismissedCursor = (kind) => loadValue(`ended-cursor.${kind}`, loadValue("first-cursor", Infinity));
+/** Returns the dismissed endings above the dismissed cursor. @param {Incident["kind"]} kind @returns {{id: string, cursor: number}[]} */
+const loadDismissedEndings = (kind) => loadValue(`dismissed-endings.${kind}`, []);
+/** An incident that is reopened can end again. @param {{id: string, cursor: number}} ending */
+export const getEndingKey = ({ id, cursor }) => `${id} ${cursor}`;
 
 /**
- * Loads every ending since the last dismissal, because a dismissal covers all earlier ones.
+ * Loads every ending above the dismissed cursor, which covers all earlier ones.
  * @param {Incident["kind"]} kind
  * @param {(incident: Incident) => unknown} isAnnounced
  */
@@ -40,12 +44,19 @@ export function createEndingPoller(kind, isAnnounced = () => true) {
 /** Returns those of other people that have ended since this browser's first visit or its last dismissal. @param {Incident["kind"]} kind */
 export function listEndings(kind) {
   const dismissedCursor = loadDismissedCursor(kind);
-  return (ended[kind] ?? []).filter(({ cursor, address, status }) => cursor > dismissedCursor && address !== state.status.address && status !== "closed");
+  const dismissedKeys = new Set(loadDismissedEndings(kind).map(getEndingKey));
+  return (ended[kind] ?? []).filter(({ id, cursor, address, status }) => cursor > dismissedCursor && !dismissedKeys.has(getEndingKey({ id, cursor })) && address !== state.status.address && status !== "closed");
 }
 
-/** @param {Incident[]} incidents results of listEndings */
+/** Dismisses these endings and no other. @param {Incident[]} incidents results of listEndings */
 export function dismissEndings(incidents) {
-  for (const { kind, cursor } of incidents) saveValue(`ended-cursor.${kind}`, Math.max(cursor, loadValue(`ended-cursor.${kind}`, 0)));
+  for (const kind of new Set(incidents.map((incident) => incident.kind))) {
+    const dismissed = [...loadDismissedEndings(kind), ...incidents.filter((incident) => incident.kind === kind).map(({ id, cursor }) => ({ id, cursor }))];
+    saveValue(`dismissed-endings.${kind}`, dismissed);
+    const lastCursor = Math.min(Math.max(...dismissed.map(({ cursor }) => cursor)), ...listEndings(kind).map(({ cursor }) => cursor - 1));
+    saveValue(`ended-cursor.${kind}`, Math.max(lastCursor, loadValue(`ended-cursor.${kind}`, 0)));
+    saveValue(`dismissed-endings.${kind}`, dismissed.filter(({ cursor }) => cursor > lastCursor));
+  }
 }
 
 /** Saves the inbox cursor of this browser's first visit. */

@@ -141,6 +141,10 @@ class RescuerMap extends MissionMap {
     return points.length ? points : this.locateFeatures(listMaydays()).map(({ at }) => at);
   }
 
+  listAnchorPoints() {
+    return this.locateFeatures([getOwnFeature(), ...listTeam()]).map(({ at }) => at);
+  }
+
   createButtons() {
     const [own] = this.locateFeatures([getOwnFeature()]);
     return createNode("button", { "aria-label": "Go to my position", disabled: !own, click: () => this.focus(own.at) }, "Me");

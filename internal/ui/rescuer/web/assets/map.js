@@ -1,6 +1,7 @@
 // The map of both pages: tiles, searched ground, sectors, markers, hazards, the selected spot and the controls. Each page's
 // subclass adds its own layers.
 
+import { MAX_FIT_DISTANCE_METRES, growFitBounds } from "./fit-bounds.js";
 import { formatQuery } from "./api.js";
 import { atlas, atlasPoller, projectPosition, unprojectPoint } from "./atlas.js";
 import { beginDrawing } from "./canvas.js";
@@ -60,6 +61,7 @@ export class MissionMap {
   #bounds = null;
   /** @type {Bounds | null} fitted at the next drawing, when the canvas has its new size */
   #focusedBounds = null;
+  #hasOutliers = false;
   #isDrawPending = false;
   /** @type {object | null} */
   #uncoveredSpot = null;
@@ -90,6 +92,8 @@ export class MissionMap {
   drawLayers(_context) {}
   /** @returns {(Point | null | undefined)[]} what a fit shows */
   listFitPoints() { return []; }
+  /** @returns {(Point | null | undefined)[]} the positions of devices, most of which are in the mission's area */
+  listAnchorPoints() { return []; }
   /** @returns {MapArea[]} */
   listAreas() { return this.sectors.incidents.map(({ marker, position, name }) => ({ outline: marker?.outline ?? [], color: INCIDENT_KINDS.sector.color, position, label: name })); }
   /** @param {Pixel} _pointer */
@@ -242,11 +246,9 @@ export class MissionMap {
 
   /** The bounds only grow, so that the view does not shift with every report. Without any point, it shows the origin. */
   #fit() {
-    for (const at of this.listFitPoints()) {
-      if (!at) continue;
-      const { left, right, bottom, top } = this.#bounds ?? { left: at.x, right: at.x, bottom: at.y, top: at.y };
-      this.#bounds = { left: Math.min(left, at.x), right: Math.max(right, at.x), bottom: Math.min(bottom, at.y), top: Math.max(top, at.y) };
-    }
+    const { bounds, hasOutliers } = growFitBounds(this.#bounds, this.listFitPoints(), this.listAnchorPoints());
+    if (hasOutliers !== this.#hasOutliers) scheduleRender();
+    [this.#bounds, this.#hasOutliers] = [bounds, hasOutliers];
     const isLegendBeside = this.legend.open && this.viewport.width > 3 * this.legend.offsetWidth;
     this.viewport.fit(this.#bounds ?? { left: -1000, right: 1000, bottom: -1000, top: 1000 }, isLegendBeside ? this.legend.offsetWidth : 0, this.footerPixels);
   }
@@ -276,6 +278,7 @@ export class MissionMap {
     if (!this.canvas.offsetParent) return;
     const omittedCount = this.markers.match_count - this.markers.incidents.length;
     const notes = [...this.listNotes(), omittedCount && `Not shown: ${formatCount(omittedCount, "older marker")}, which may be hazards. Zoom in.`, ...atlas.faults, ...this.#listTileNotes(),
+      this.viewport.isFollowing && this.#hasOutliers && `Not shown: positions over ${MAX_FIT_DISTANCE_METRES / 1000} km from the mission.`,
       this.sectors.match_count > MAX_SECTOR_COUNT && `Not shown: ${formatCount(this.sectors.match_count - MAX_SECTOR_COUNT, "older sector")}.`];
     const attribution = atlas.maps.length ? [...new Set(atlas.maps.flatMap((map) => map.attribution ?? []))].join(" · ") : atlas.origin && "No offline map is installed.";
     render(getElement("zoom"),
