@@ -40,3 +40,4 @@ A file with one frame gains one pass over its detections. `repeat` adds 14 bytes
 - A result of 48 KiB cannot list over about 250 distinct people with positions. It then says so, keeps people of every frame, and marks no ground.
 - Without ground positions, a person counts once in each frame, as in separate files. The report says so.
 - One file is one incident, even if its people are far apart.
+- Not tried: if two results of one image disagree on the ground, the post's export keeps the one with more people, which could hide the person of a correction.
