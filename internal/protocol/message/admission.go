@@ -46,6 +46,7 @@ type admission struct {
 	isInWindow            bool
 	isFromLaggingSender   bool // it counts in the window of laggingSenders too
 	isOverdue             bool
+	roundTripCount        int  // that its delivery takes
 	isReported            bool // see reportSlowCopy
 }
 
@@ -128,12 +129,20 @@ func (c *Custodian) admitSubmission(s *pendingSubmission) {
 		c.cancelWait(s)
 	} else if !c.queue.admitted.Has(id) {
 		isLagging := c.lagging.hasSender(s.item.Origin)
-		c.queue.admitted.Set(id, &admission{recipient: s.item.Destination, arrivedAt: s.arrivedAt, admittedAt: now, isInWindow: true, isFromLaggingSender: isLagging})
+		c.queue.admitted.Set(id, &admission{recipient: s.item.Destination, arrivedAt: s.arrivedAt, admittedAt: now, isInWindow: true, isFromLaggingSender: isLagging, roundTripCount: countRoundTrips(s.item)})
 		c.queue.countAdmitted(s.item.Destination, 1)
 		if c.flow.beginMessage(now); isLagging {
 			c.lagging.window.beginMessage(now)
 		}
 	}
+}
+
+// countRoundTrips returns 2 for an item that is announced and requested before it is sent. Only pushes measure the feedback delay.
+func countRoundTrips(item *custody.Item) int {
+	if len(item.Body) > maxPushBytes {
+		return 2
+	}
+	return 1
 }
 
 // acceptSubmission takes s into custody outside the window, after its waiting predecessors.
@@ -228,7 +237,7 @@ func (c *Custodian) reviewAdmitted(now time.Duration) {
 		if now-admitted.arrivedAt > maxCopyDelay && !admitted.isReported {
 			admitted.isReported = c.reportSlowCopy(id)
 		}
-		if age > overdueAge && !admitted.isOverdue {
+		if age > time.Duration(admitted.roundTripCount)*overdueAge && !admitted.isOverdue {
 			c.recordOverdue(admitted)
 		}
 		isAbsent := !h.hasReachableRecipient() && (h.isConfirmed() || h.postponed != nil)
