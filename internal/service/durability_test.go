@@ -188,14 +188,29 @@ func TestRepeatedJobIsAnsweredOnlyOnceItsBatchIsStored(t *testing.T) {
 	require.Len(t, listed.Jobs, 1)
 }
 
+// jobStallingDisk takes the write of a job and never reports its sync.
+type jobStallingDisk struct {
+	store.Store
+	hasJob *atomic.Bool
+}
+
+func (d jobStallingDisk) Write(done func(error), operations ...store.Operation) {
+	if slices.ContainsFunc(operations, func(operation store.Operation) bool { return strings.HasPrefix(operation.Key, "job-key/") }) {
+		done = nil
+		d.hasJob.Store(true)
+	}
+	d.Store.Write(done, operations...)
+}
+
 func TestLocalJobIsNotListedBeforeItsSync(t *testing.T) {
 	t.Parallel()
-	swarm, refusalCount := inprocess.Start(t, inprocess.Options{ScanCoreCount: 1}), new(atomic.Int64)
-	swarm.SetDiskFaults(inprocess.Alpha1, refuseKeys("job-key/", refusalCount))
+	var hasJob atomic.Bool
+	swarm := inprocess.Start(t, inprocess.Options{ScanCoreCount: 1, WrapStore: func(disk store.Store) store.Store { return jobStallingDisk{disk, &hasJob} }})
 	_, err := service.User{Handheld: swarm.GetHandheld(inprocess.Alpha1)}.SubmitJob(t.Context(), service.JobRequest{
 		ScanOn: client.ScanOnHandheld, Request: job.Request{Kind: "person", Input: sampledata.EmptyImage, IdempotencyKey: "scan"},
 	})
 	require.ErrorIs(t, err, store.ErrFull)
+	require.True(t, hasJob.Load())
 	jobs, err := swarm.Connect(inprocess.Alpha1).ListJobs(t.Context(), 10)
 	require.NoError(t, err)
 	require.Empty(t, jobs)
