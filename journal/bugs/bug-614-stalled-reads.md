@@ -19,6 +19,7 @@ A stalled reader also made the archive's next change wait for its lock, and with
 - A read of over 0.5 s on any goroutine raises the fault `disk`.
 - A mayday is sent even if its key cannot be read, because a second one joins its incident. A cancellation is not, because a second one could end a later mayday.
 - A job of this run reads no note unless it has one.
+- A camera raises `camera_video` if the telemetry, the probe or the digest of a video stalls for 8 s. A later test found that place; `TestStalledReadOfAVideoIsAFault` covers it.
 
 **Options.** Moving each of those places into a prefetch would leave the next one unprotected. A timeout on each `pread` would make the archive rebuild an index whenever a card is busy.
 
@@ -28,6 +29,7 @@ A stalled reader also made the archive's next change wait for its lock, and with
 
 **Open.**
 
+- A camera's stalled video still holds up its later videos, and a stall that begins only during the decoding raises no fault.
 - If 64 reads are stalled at once, the reads of other files time out too.
 - Two recoveries still iterate on the loop without a bound: the repeated replay of the inbox after a failed read at the start, and the search for a job whose key is damaged.
 - A listing that reads outside the loop waits for as long as its own read stalls. The scenario key `disk` models no reads.

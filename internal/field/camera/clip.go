@@ -72,6 +72,8 @@ func (d *Directory) submitClip(ctx context.Context, file *watchedFile) error {
 	if err := cmp.Or(err, video.CheckPrograms()); err != nil {
 		return err
 	}
+	stopWatch := d.watchForStall(file.path)
+	defer stopWatch()
 	sidecarErr := file.identifySidecar(ctx)
 	if !state.IsDone || state.lacksSidecar(file) {
 		if d.isOriginalWaiting(file) {
@@ -83,6 +85,7 @@ func (d *Directory) submitClip(ctx context.Context, file *watchedFile) error {
 			file.retryAt = time.Now().Add(clipSettleDelay)
 			return nil
 		}
+		stopWatch()
 		state, err = d.submitFrames(ctx, file, name)
 		if file.setReadError(err); err != nil {
 			return nil
@@ -146,7 +149,12 @@ func (d *Directory) isOriginalWaiting(file *watchedFile) bool {
 // submitFrames returns an error if the file or the store cannot be read, or a frame cannot be submitted. It returns a
 // state without IsDone if another attempt may decode more of the video.
 func (d *Directory) submitFrames(ctx context.Context, file *watchedFile, name string) (clipState, error) {
-	digest, err := batch.ComputeFileDigest(ctx, file.path)
+	stopWatch := d.watchForStall(file.path)
+	digest, err := batch.ComputeFileDigestWithProgress(ctx, file.path, func() {
+		stopWatch()
+		stopWatch = d.watchForStall(file.path)
+	})
+	stopWatch()
 	if err != nil {
 		return clipState{}, err
 	}

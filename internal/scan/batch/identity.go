@@ -22,7 +22,12 @@ func ComputeDigest(content []byte) string { return fmt.Sprintf("%x", sha256.Sum2
 
 // ComputeFileDigest is ComputeDigest for a file that need not fit in memory.
 func ComputeFileDigest(ctx context.Context, path string) (string, error) {
-	const chunkBytes = 16 << 20
+	return ComputeFileDigestWithProgress(ctx, path, func() {})
+}
+
+// ComputeFileDigestWithProgress is ComputeFileDigest that calls onProgress after each MiB.
+func ComputeFileDigestWithProgress(ctx context.Context, path string, onProgress func()) (string, error) {
+	const chunkBytes = 1 << 20
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
 		return "", fmt.Errorf("%s is not a regular file", path)
 	}
@@ -35,6 +40,7 @@ func ComputeFileDigest(ctx context.Context, path string) (string, error) {
 	for err == nil {
 		_, err = io.CopyN(digest, source, chunkBytes)
 		err = cmp.Or(ctx.Err(), err)
+		onProgress()
 	}
 	if !errors.Is(err, io.EOF) {
 		return "", err

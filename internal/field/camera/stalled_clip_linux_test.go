@@ -1,0 +1,66 @@
+package camera
+
+import (
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/vuhara/swarmnet/internal/scan/batch"
+	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
+	"github.com/vuhara/swarmnet/internal/testbed/sampledata/samplevideo"
+)
+
+type stallResult struct {
+	requestCount int
+	fault        error
+}
+
+// scanStalledVideo scans the videos of c while a lease blocks each open of the one with name, until a fault is raised. It
+// returns that fault, and the number of jobs at that time.
+func scanStalledVideo(t *testing.T, c *testCamera, name string) (requestCount int, _ error) {
+	require.NoError(t, c.directory.listFiles(time.Now()))
+	for _, file := range c.directory.files {
+		file.listedAt = time.Now().Add(-batch.IncompleteTimeout)
+	}
+	leased, err := os.Open(filepath.Join(c.path, name))
+	require.NoError(t, err)
+	_, err = unix.FcntlInt(leased.Fd(), unix.F_SETLEASE, unix.F_WRLCK)
+	require.NoError(t, err)
+	release := sync.OnceFunc(func() { _, _ = unix.FcntlInt(leased.Fd(), unix.F_SETLEASE, unix.F_UNLCK) })
+	defer func() { require.NoError(t, leased.Close()) }()
+	defer time.AfterFunc(3*stallTimeout, release).Stop()
+	faults := make(chan stallResult, 1)
+	c.directory.SetFault = func(fault error) {
+		select {
+		case faults <- stallResult{len(c.requests), fault}:
+		default:
+		}
+		release()
+	}
+	require.NoError(t, c.directory.SubmitFiles(t.Context()))
+	require.Len(t, faults, 1)
+	result := <-faults
+	return result.requestCount, result.fault
+}
+
+func TestStalledReadOfAVideoIsAFault(t *testing.T) {
+	t.Parallel()
+	c := newVideoCamera(t)
+	c.writeFile("a.mp4", samplevideo.EncodeFlight(t, "person.jpg", "-sn"), flightStart)
+	_, fault := scanStalledVideo(t, c, "a.mp4")
+	require.ErrorContains(t, fault, "has not answered")
+}
+
+func TestKnownIssueStalledVideoDelaysTheOtherVideos(t *testing.T) {
+	knownissue.Expect(t, "a camera reads one video at a time")
+	c, clip := newVideoCamera(t), samplevideo.EncodeFlight(t, "person.jpg", "-sn")
+	c.writeFile("a.mp4", clip, flightStart)
+	c.writeFile("b.mp4", clip, flightStart.Add(time.Minute))
+	requestCount, _ := scanStalledVideo(t, c, "b.mp4")
+	require.Positive(t, requestCount)
+}
