@@ -14,6 +14,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/mission/incident"
 	"github.com/vuhara/swarmnet/internal/mission/replica"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 )
 
 // replaceHandheld revokes p, and returns its replacement.
@@ -108,5 +109,34 @@ func TestReplacementsContinueTheTaskOfASector(t *testing.T) {
 		postJSON[fold.Task](post, "tasks/"+task.ID, incident.TaskAnswer{State: fold.TaskReleased}, http.StatusOK)
 		m.deliverAll()
 		require.True(m.t, listTasks(assignee, new(""))[0].IsReleased)
+	})
+}
+
+func TestKnownIssueCancellationFromABlankDiskIsLostInARestart(t *testing.T) {
+	knownissue.Expect(t, "the mayday that returns may be later than the cancellation, if an image of the disk was put back")
+	runMission(t, func(m *mission) {
+		sender := m.nodes[1]
+		m.send(sender, "", client.Mayday{Text: "trapped"}, allHands)
+		m.deliverAll()
+		m.eraseDisk(sender)
+		m.send(sender, "", client.Mayday{Cancel: true}, allHands)
+		waitUntilIdle()
+		m.restart(sender)
+		m.deliverAll()
+		m.requireNothingOpen(m.nodes[0])
+	})
+}
+
+func TestKnownIssueBlankDiskLacksATeamMarkerOfAnEarlierFormat(t *testing.T) {
+	knownissue.Expect(t, "a store of formats 1 to 4 does not say which team a marker went to")
+	runMission(t, func(m *mission) {
+		m.send(m.nodes[1], "", client.Marker{UID: "mill", Position: &client.Position{}})
+		m.deliverAll()
+		m.restartFromThirdFormat(m.listNodes()...)
+		m.deliverAll()
+		require.Len(m.t, m.nodes[2].listIncidents("kind=marker"), 1)
+		m.eraseDisk(m.nodes[2])
+		m.deliverAll()
+		require.Len(m.t, m.nodes[2].listIncidents("kind=marker"), 1, "after the lost disk")
 	})
 }
