@@ -28,6 +28,9 @@ type Roster struct {
 // Status is a snapshot of a handheld.
 type Status struct {
 	Contact
+	// Mission is the fingerprint of the mission. Addresses and cursors have a meaning only within it.
+	Mission string `json:"mission,omitempty"`
+
 	Position *Position `json:"position,omitempty"` // nil without a fix
 	// HandheldPosition is Position, unless that is the last report of the caller's own browser.
 	HandheldPosition *Position `json:"handheld_position,omitempty"`

@@ -73,7 +73,7 @@ func (h *Handheld) ListPhones(ctx context.Context) ([]Phone, error) {
 // RevokePhone makes the token of a phone invalid and ends its open requests. The path has the callsign in the form
 // of an address, because a URL's path cannot hold the callsign "..".
 func (h *Handheld) RevokePhone(ctx context.Context, callsign string) error {
-	_, err := h.client.requestBytes(ctx, call{method: http.MethodDelete, path: h.path + "/phones/" + url.PathEscape(callsign) + "@"})
+	_, err := h.client.requestBytes(ctx, call{method: http.MethodDelete, path: h.path + "/phones/" + url.PathEscape(callsign) + "@", idempotencyKey: NewIdempotencyKey()})
 	return err
 }
 

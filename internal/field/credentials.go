@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/secretfile"
 	"github.com/vuhara/swarmnet/internal/identity"
 	"github.com/vuhara/swarmnet/internal/node/host"
@@ -24,6 +25,9 @@ import (
 
 // credentialMissionFile holds the fingerprint of the mission whose clients have the data directory's credentials.
 const credentialMissionFile = "credentials.mission"
+
+// credentialDeviceFile holds the store name of the handheld whose clients have them.
+const credentialDeviceFile = "credentials.device"
 
 const httpsAuthorityFile = "https-authority.pem"
 
@@ -60,6 +64,29 @@ func resetForeignCredentials(dataDirectory, fingerprint string, logger *slog.Log
 	// A full disk must not prevent the start. The stores give the same answer next time.
 	if err := secretfile.Write(markerPath, []byte(fingerprint+"\n")); err != nil {
 		logger.Warn("cannot record the mission of the credentials", "error", err.Error())
+	}
+	return nil
+}
+
+// resetDeviceCredentials deletes the credentials in dataDirectory if they were issued for another device of the mission.
+// It must run before the device's store is created.
+func (p *process) resetDeviceCredentials(dataDirectory string) error {
+	id, markerPath := p.keyring.GetSelf().ID, filepath.Join(dataDirectory, credentialDeviceFile)
+	marker, _ := os.ReadFile(markerPath) // without it, the stores decide
+	fingerprint, device, _ := strings.Cut(strings.TrimSpace(string(marker)), "-")
+	owner, err := mesh.ParseNodeID(device)
+	hasOtherOwner := id.IsHandheld() && err == nil && fingerprint == p.keyring.GetRoster().GetFingerprint() && owner != id
+	if hasOtherOwner || p.hasForeignCredentials(dataDirectory) {
+		if err := deleteCredentials(dataDirectory, "device", p.logger, httpsAuthorityFile); err != nil {
+			return err
+		}
+	}
+	if content := p.getStoreName(id) + "\n"; id.IsHandheld() && string(marker) != content {
+		if err := secretfile.Write(markerPath, []byte(content)); err != nil && hasOtherOwner {
+			return err
+		} else if err != nil { // a full disk must not prevent the start
+			p.logger.Warn("cannot record the device of the credentials", "error", err.Error())
+		}
 	}
 	return nil
 }

@@ -60,3 +60,28 @@ func TestCredentialsAreReplacedOnlyInAnotherMissionOrAfterDamage(t *testing.T) {
 		require.NotEqual(t, second[index], third[index])
 	}
 }
+
+func TestOwnerTokenOpensNoOtherHandheldOfTheMission(t *testing.T) {
+	directory, addresses := t.TempDir(), loopback.ReserveAddresses(t, 2)
+	t.Setenv(client.ProfileVariable, filepath.Join(directory, "profile.json"))
+	mission, err := identity.GenerateMission(0, identity.ListDevices(0, 2))
+	require.NoError(t, err)
+	require.NoError(t, mission.Save(filepath.Join(directory, "mission")))
+	readToken := func(id string) string {
+		text := fmt.Sprintf("id: %s\nmission_directory: mission\napi: {address: '127.0.0.1:0'}\nradio: {listen: %s, access_peers: [%s]}", id, addresses[0], addresses[1])
+		config, err := LoadHandheldConfig(writeFile(t, filepath.Join(directory, "handheld.yaml"), text))
+		require.NoError(t, err)
+		ctx, cancel := context.WithCancel(t.Context())
+		time.AfterFunc(time.Millisecond, cancel) // the start completes before the cancellation takes effect
+		require.NoError(t, RunHandheld(ctx, config, slog.New(slog.DiscardHandler)))
+		token, err := os.ReadFile(filepath.Join(config.DataDirectory, "api.token"))
+		require.NoError(t, err)
+		return string(token)
+	}
+	first := readToken("h0")
+	require.NoError(t, os.RemoveAll(filepath.Join(directory, "data", "credentials.device"))) // as an earlier release leaves the directory
+	second := readToken("h1")
+	require.NotEqual(t, first, second)
+	require.Equal(t, second, readToken("h1"))
+	require.NotContains(t, []string{first, second}, readToken("h0"))
+}

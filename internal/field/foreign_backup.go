@@ -110,13 +110,14 @@ func importEvents(ctx context.Context, snapshot *store.Snapshot, handheld *servi
 	return eventCount, handheld.Log.AdoptEvents(ctx, batch)
 }
 
-// hasForeignCredentials reports whether the device starts for the first time on the data of a revoked device, or on another one's backup.
+// hasForeignCredentials reports whether the device starts for the first time on the data of another handheld or a revoked device, or on another one's backup.
 func (p *process) hasForeignCredentials(dataDirectory string) bool {
 	if _, err := os.Stat(filepath.Join(dataDirectory, p.getStoreName(p.keyring.GetSelf().ID))); !errors.Is(err, fs.ErrNotExist) {
 		return false
 	}
-	for _, certificate := range p.keyring.ListRevoked() {
-		if _, err := os.Stat(filepath.Join(dataDirectory, p.getStoreName(certificate.ID))); err == nil {
+	for _, certificate := range slices.AppendSeq(p.keyring.ListRevoked(), p.keyring.All()) {
+		isForeign := p.keyring.IsRevoked(certificate.ID) || certificate.ID.IsHandheld() && p.keyring.GetSelf().ID.IsHandheld()
+		if _, err := os.Stat(filepath.Join(dataDirectory, p.getStoreName(certificate.ID))); err == nil && isForeign {
 			return true
 		}
 	}

@@ -83,10 +83,8 @@ func (p *process) openResources(config Config, isDrone bool, logger *slog.Logger
 	if err := resetForeignCredentials(config.DataDirectory, p.keyring.GetRoster().GetFingerprint(), p.logger); err != nil {
 		return err
 	}
-	if p.hasForeignCredentials(config.DataDirectory) {
-		if err := deleteCredentials(config.DataDirectory, "device", p.logger, httpsAuthorityFile); err != nil {
-			return err
-		}
+	if err := p.resetDeviceCredentials(config.DataDirectory); err != nil {
+		return err
 	}
 	credentialFault, err := renameDamagedCredentials(config.DataDirectory)
 	if err != nil {

@@ -12,8 +12,21 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 )
 
-// Enroll adds a device under an unused ID of its role. It returns the ID and the path of the bulletin.
+// Enroll adds a device under an unused ID of its role. It returns the ID and the path of the bulletin. It refuses the
+// callsign of a revoked handheld, because its next holder gets that handheld's private incidents; see Replace.
 func (r *Registry) Enroll(role Role, callsign, team string) (mesh.NodeID, string, error) {
+	if _, isMember := r.FindCallsign(callsign); !isMember {
+		for _, revoked := range slices.Backward(r.ListRevoked()) {
+			if revoked.Role != RoleDrone && FoldDeviceName(revoked.Callsign) == FoldDeviceName(callsign) {
+				return 0, "", fmt.Errorf("callsign %q belongs to the revoked %s: choose another for a new person, or run \"swarmnet replace %[2]s\" for the same one, "+
+					"who then gets its private messages", callsign, revoked.ID)
+			}
+		}
+	}
+	return r.enrollDevice(role, callsign, team)
+}
+
+func (r *Registry) enrollDevice(role Role, callsign, team string) (mesh.NodeID, string, error) {
 	if other, found := r.FindCallsign(callsign); found {
 		return 0, "", fmt.Errorf("callsign %q already belongs to %s", callsign, other.ID)
 	}
@@ -53,7 +66,7 @@ func (r *Registry) Replace(id mesh.NodeID) (Device, error) {
 		return Device{}, err
 	}
 	replacement := lost.Device
-	replacement.ID, _, err = r.Enroll(lost.Role, lost.Callsign, lost.Team)
+	replacement.ID, _, err = r.enrollDevice(lost.Role, lost.Callsign, lost.Team)
 	return replacement, err
 }
 
@@ -68,7 +81,7 @@ func (r *Registry) EnrollAll(devices []Device, report func(device Device, isNew 
 	for index, device := range slices.Concat(knownDevices, newDevices) {
 		isNew := index >= len(knownDevices)
 		if isNew {
-			device.ID, _, err = r.Enroll(device.Role, device.Callsign, device.Team)
+			device.ID, _, err = r.enrollDevice(device.Role, device.Callsign, device.Team)
 		}
 		if err == nil {
 			err = report(device, isNew)
@@ -88,7 +101,7 @@ func (r *Registry) splitDeviceList(devices []Device) (knownDevices, newDevices [
 	}
 	for _, device := range devices {
 		callsign := FoldCallsign(device.Callsign)
-		known, isKnown := byCallsign[callsign]
+		known, isKnown := byCallsign[FoldDeviceName(device.Callsign)]
 		switch {
 		case isListed[callsign]:
 			err = fmt.Errorf("callsign %q is listed twice", device.Callsign)

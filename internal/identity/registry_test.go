@@ -152,6 +152,22 @@ func TestDeviceListDoesNotEnrollARevokedDeviceAgain(t *testing.T) {
 	require.False(t, isMember)
 }
 
+func TestOnlyReplaceContinuesTheCallsignOfARevokedHandheld(t *testing.T) {
+	registry := createRegistry(t)
+	id, _, err := registry.Enroll(RoleHandheld, "Ana", "north")
+	require.NoError(t, err)
+	_, err = registry.Revoke(id)
+	require.NoError(t, err)
+	for _, callsign := range []string{"Ana", "ANA ", "Ana\u2060"} {
+		_, _, err = registry.Enroll(RoleCommandPost, callsign, "south")
+		require.ErrorContains(t, err, "swarmnet replace "+id.String())
+		require.NoError(t, registry.EnrollAll([]Device{{Role: RoleHandheld, Callsign: callsign}}, func(Device, bool) error { return nil }))
+	}
+	replacement, err := registry.Replace(id)
+	require.NoError(t, err)
+	require.Equal(t, "Ana", replacement.Callsign)
+}
+
 func TestLatestTeamChangeHoldsInAnyOrderAndPassesToTheReplacement(t *testing.T) {
 	registry := createRegistry(t)
 	id, _, err := registry.Enroll(RoleCommandPost, "H4", "north")

@@ -277,7 +277,7 @@ func TestRefusedPairingLeavesTheEarlierPhonePaired(t *testing.T) {
 	swarm := inprocess.Start(t, inprocess.Options{})
 	phone, _ := pairPhone(t, swarm)
 	swarm.SetDiskFaults(inprocess.Alpha1, refuseKeys("service/phone/maria-2", new(atomic.Int64)))
-	_, _, err := swarm.GetHandheld(inprocess.Alpha1).Phones.PairPhone(t.Context(), "Maria", false)
+	_, _, err := swarm.GetHandheld(inprocess.Alpha1).Phones.PairPhone(t.Context(), "Maria", false, "")
 	require.ErrorIs(t, err, store.ErrFull)
 	_, err = phone.GetStatus(t.Context())
 	require.NoError(t, err)

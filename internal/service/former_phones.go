@@ -11,7 +11,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 )
 
-// The invariant of PhoneRegistry must outlast the handheld's disk. Two things show that a callsign has a holder whom the disk
+// The invariant of PhoneRegistry must outlast the handheld's disk, and the handheld. Two things show that a callsign has a holder whom the disk
 // does not know: an event.KindPairing, and a private message that no paired phone can claim. See journal/callsigns-after-a-lost-disk.md.
 
 // maxRevokedCount bounds the records that messages to mistyped callsigns add. Beyond it, only a pairing event adds one.
@@ -73,6 +73,7 @@ func (r *PhoneRegistry) reserveCallsign(callsign string, pairedAt time.Time, isO
 			case known.IsNewPerson && isOtherPerson(known):
 				renamed = &Phone{
 					Callsign: r.numberCallsign(known.Callsign), PairedAt: known.PairedAt, TokenDigest: known.TokenDigest, IsNewPerson: true, PersonID: known.PersonID, IsRenumbered: true,
+					RequestDigest: known.RequestDigest, token: known.token,
 				}
 				return []*Phone{r.newRevokedPhone(known), renamed}, nil
 			}

@@ -47,6 +47,7 @@ type Status struct {
 	Position         *client.Position // nil without a fix
 	HandheldPosition *client.Position // is Position, unless that is the last report of the user's own browser
 	Drones           []mesh.NodeID    // the drones that it has a link to
+	Mission          string           // its fingerprint
 	ScanCoreCount    int              // for local scans
 	// Gateway is set if the link passes RelayCount other handhelds. It is the one that hears the drone.
 	Gateway          *roster.Contact
@@ -142,6 +143,7 @@ func (u User) getStatus() Status {
 	h := u.Handheld
 	status := Status{
 		Contact:          u.GetContact(),
+		Mission:          h.service.config.Keyring.GetRoster().GetFingerprint(),
 		Faults:           maps.Clone(h.member.Environment.Faults),
 		ScanCoreCount:    h.service.config.LocalScanners.getCoreCount(),
 		Limitations:      h.member.Environment.Limitations,

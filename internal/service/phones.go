@@ -49,7 +49,10 @@ type Phone struct {
 	IsRenumbered bool `json:"is_renumbered,omitempty"`
 	// AwaitsPairing is set if a restore or damage has unpaired the phone. A full inbox waits for it until the owner revokes it.
 	AwaitsPairing bool `json:"awaits_pairing,omitempty"`
+	// RequestDigest identifies the request that has paired or revoked the phone, if that had an idempotency key.
+	RequestDigest string `json:"request_digest,omitempty"`
 
+	token       string                    // only in the run that has issued it, for a repeat of its request
 	isReportDue bool                      // see phoneReceiptQueue.reportRevocation
 	contactedAt atomic.Pointer[time.Time] // of the latest request in this run
 	// session ends when the token is revoked or replaced.
@@ -117,18 +120,41 @@ func sortPhones(phones iter.Seq[*Phone]) []*Phone {
 	return slices.SortedFunc(phones, func(a, b *Phone) int { return strings.Compare(a.Callsign, b.Callsign) })
 }
 
+// digestRequest returns the Phone.RequestDigest of a request with parameters.
+func digestRequest(idempotencyKey string, parameters ...any) string {
+	if idempotencyKey == "" {
+		return ""
+	}
+	return fmt.Sprintf("%.16x", sha256.Sum256(fmt.Appendf(nil, "%q %#v", idempotencyKey, parameters)))
+}
+
 // PairPhone returns a new token once the handheld's disk has it. An earlier token of callsign becomes invalid.
 // If callsign has been used on this handheld, the phone gets it, and with it that person's messages, only with
 // isSamePerson. Otherwise it gets a numbered callsign, such as "Anna-2".
-func (r *PhoneRegistry) PairPhone(ctx context.Context, callsign string, isSamePerson bool) (*Phone, string, error) {
+// A repeat with a non-empty idempotencyKey returns the same phone while that is paired, after a restart with a new token.
+func (r *PhoneRegistry) PairPhone(ctx context.Context, callsign string, isSamePerson bool, idempotencyKey string) (*Phone, string, error) {
 	token := rand.Text()
 	digest := sha256.Sum256([]byte(token))
-	phone := &Phone{Callsign: roster.CanonicalizeName(callsign), PairedAt: time.Now().UTC(), TokenDigest: digest[:], IsNewPerson: !isSamePerson}
+	phone := &Phone{
+		Callsign: roster.CanonicalizeName(callsign), PairedAt: time.Now().UTC(), TokenDigest: digest[:], IsNewPerson: !isSamePerson,
+		RequestDigest: digestRequest(idempotencyKey, callsign, isSamePerson), token: token,
+	}
 	if phone.PersonID = event.UnidentifiedPerson; phone.IsNewPerson {
 		phone.PersonID = mathrand.Uint64() | 1
 	}
 	var revoked *Phone
 	err := r.changePhones(ctx, func() ([]*Phone, error) {
+		for _, first := range *r.phones.Load() {
+			switch {
+			case idempotencyKey == "" || first.RequestDigest != phone.RequestDigest:
+			case first.token != "":
+				phone = first
+				return nil, nil
+			default:
+				phone.Callsign, phone.PairedAt, phone.PersonID, phone.IsRenumbered = first.Callsign, first.PairedAt, first.PersonID, first.IsRenumbered
+				return []*Phone{phone}, nil
+			}
+		}
 		switch previous := r.findAddressee(callsign, 0); {
 		case previous != nil && isSamePerson:
 			phone.Callsign = previous.Callsign // its messages and jobs carry that spelling
@@ -147,7 +173,7 @@ func (r *PhoneRegistry) PairPhone(ctx context.Context, callsign string, isSamePe
 	if revoked != nil {
 		r.handheld.phoneReceipts.reportRevocation(ctx, callsign)
 	}
-	return phone, token, nil
+	return phone, phone.token, nil
 }
 
 // numberCallsign returns callsign with the lowest number that makes it unused.
@@ -182,15 +208,20 @@ func (r *PhoneRegistry) validateCallsign(callsign string, replacesPhone bool) er
 }
 
 // RevokePhone returns once the handheld's disk no longer has the token of callsign. It tells the senders of the
-// messages that the phone has not acknowledged.
-func (r *PhoneRegistry) RevokePhone(ctx context.Context, callsign string) error {
+// messages that the phone has not acknowledged. A repeat with a non-empty idempotencyKey succeeds too.
+func (r *PhoneRegistry) RevokePhone(ctx context.Context, callsign, idempotencyKey string) error {
+	digest := digestRequest(idempotencyKey, callsign)
 	err := r.changePhones(ctx, func() ([]*Phone, error) {
+		if first := (*r.revokedPhones.Load())[identity.FoldCallsign(callsign)]; first != nil && digest != "" && first.RequestDigest == digest {
+			return nil, nil
+		}
 		if revoked := r.buildRevocation(callsign); revoked != nil {
+			revoked.RequestDigest = digest
 			return []*Phone{revoked}, nil
 		}
 		return nil, fmt.Errorf("phone %q %w on %s", callsign, ErrNotFound, r.member.ID)
 	})
-	if err == nil {
+	if err == nil && !r.isPaired(callsign) {
 		r.handheld.phoneReceipts.reportRevocation(ctx, callsign)
 	}
 	return err

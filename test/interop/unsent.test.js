@@ -110,6 +110,21 @@ test("sends the messages that an earlier version has queued", async () => {
   assert.deepEqual(await waitUntil("both are sent", () => listSent("h13").then((sent) => sent.length === 2 && sent.map(({ text }) => text))), ["first", "second"]);
 });
 
+test("sends nothing that was queued in another mission", async () => {
+  const page = await openRescuerPage(swarm, "h19");
+  await page.evaluate(() => {
+    const value = { id: "old", state: "pending", sent_at: new Date().toISOString(), to: ["h14"], text: "of the exercise" };
+    localStorage.setItem("swarmnet.mission", "0123456789abcdef");
+    localStorage.setItem("swarmnet.h19.unsent.old", JSON.stringify({ order: 1, value }));
+  });
+  await page.reload();
+  await pressButton(page, /^Chat/);
+  await pressButton(page, /^h18/);
+  await sendChat(page, "of this mission");
+  await waitUntil("the new text is sent", () => listSent("h19").then((sent) => sent.some(({ text }) => text === "of this mission")));
+  assert.deepEqual((await listSent("h19")).map(({ text }) => text), ["of this mission"]);
+});
+
 test("sends an urgent photo whose conversation is left while it is encoded", async () => {
   const page = await openConversation("h5", /^h6/);
   await page.evaluate(() => {

@@ -19,12 +19,18 @@ func (r *Replica) AddPairing(callsign string, pairedAt time.Time, personID uint6
 	r.Import([]*event.Record{{Event: pairing, ReceivedAt: r.getWallTime()}}, nil)
 }
 
-// ObservePairings calls observer with each stored or later pairing of this handheld, including those of a lost disk.
+// ObservePairings calls observer with each stored or later pairing of this handheld, including those of a lost disk
+// and of the handhelds that it has replaced.
 func (r *Replica) ObservePairings(observer func(*event.Record)) {
 	r.onPairing = observer
 	var pairings []*storedEvent
 	r.enqueue(input{
-		apply: func(t *transaction) { pairings = listPairings(t, r.self) },
+		apply: func(t *transaction) {
+			pairings = listPairings(t, r.self)
+			for _, predecessor := range r.listPredecessors() {
+				pairings = append(pairings, listPairings(t, predecessor)...)
+			}
+		},
 		done: func() {
 			for _, stored := range pairings {
 				observer(stored.Record)
@@ -85,15 +91,26 @@ func (r *Replica) setPerson(t *transaction, e *event.Event, pairedID uint64) {
 
 // handlePairing takes each new event. The command posts get a new pairing after its write, instead of in the next round.
 func (r *Replica) handlePairing(step *input) {
-	if step.record.Kind != event.KindPairing || step.record.GetAuthor() != r.self {
+	r.reportFormerPersons(step.record)
+	if step.record.Kind != event.KindPairing || step.record.GetAuthor() != r.self && !r.GetViewpoint().IsOwn(step.record.GetAuthor()) {
 		return
 	}
-	if step.peer == 0 {
+	if step.peer == 0 && step.record.GetAuthor() == r.self {
 		for _, post := range r.config.GetRoster().ListCommandPosts() {
 			r.schedule(post, idleInterval)
 		}
 	}
 	if r.onPairing != nil {
 		r.onPairing(step.record)
+	}
+}
+
+// reportFormerPersons gives the observer of pairings a record without a time for each phone of a replaced handheld that
+// added names. That phone's pairing event may have been lost with the handheld.
+func (r *Replica) reportFormerPersons(added *event.Record) {
+	for _, scope := range append(slices.Clip(added.Scopes), event.ParseScope(added.AssigneeAddress)) {
+		if scope.Kind == event.ScopePerson && scope.Name != "" && r.onPairing != nil && slices.Contains(r.listPredecessors(), scope.Handheld) {
+			r.onPairing(&event.Record{Event: event.Event{Kind: event.KindPairing, Phone: scope.Name}})
+		}
 	}
 }

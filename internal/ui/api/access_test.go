@@ -73,7 +73,7 @@ func TestConcurrentPairingsKeepTheLimitAndDistinctNames(t *testing.T) {
 	pairConcurrently := func(formatCallsign func(index int) string, count int) {
 		var group sync.WaitGroup
 		for index := range count {
-			group.Go(func() { _, _, _ = phones.PairPhone(t.Context(), formatCallsign(index), false) }) // the list shows which succeeded
+			group.Go(func() { _, _, _ = phones.PairPhone(t.Context(), formatCallsign(index), false, "") }) // the list shows which succeeded
 		}
 		group.Wait()
 	}

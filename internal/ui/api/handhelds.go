@@ -75,7 +75,7 @@ func convertStatus(status service.Status) client.Status {
 		gateway = new(convertContact(*status.Gateway))
 	}
 	return client.Status{
-		Gateway: gateway, RelayCount: status.RelayCount, NearbyCount: status.NearbyCount, CarriedCount: status.CarriedCount,
+		Mission: status.Mission, Gateway: gateway, RelayCount: status.RelayCount, NearbyCount: status.NearbyCount, CarriedCount: status.CarriedCount,
 		Contact: convertContact(status.Contact), Position: status.Position, HandheldPosition: status.HandheldPosition, Drones: convertAll(status.Drones, mesh.NodeID.String),
 		ScanCoreCount: status.ScanCoreCount, OpenJobCount: status.OpenJobCount, OpenMessageCount: status.OpenMessageCount, InboxCursor: status.InboxCursor, InboxReadCursor: status.InboxReadCursor,
 		IsRecovering: status.IsRecovering, IsRevoked: status.IsRevoked, Faults: status.Faults, Limitations: status.Limitations,

@@ -127,7 +127,8 @@ paths:
     post:
       operationId: pairPhone
       summary: Create the token of a phone
-      description: Needs the owner's token. It invalidates any earlier token of the callsign. The response has the callsign that the phone got; see same_person.
+      description: Needs the owner's token. It invalidates any earlier token of the callsign. The response has the callsign that the phone got; see same_person. A repeat with the same idempotency key returns the same phone.
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/PairingRequest"}}}
@@ -150,7 +151,8 @@ paths:
     delete:
       operationId: revokePhone
       summary: Revoke the token of a phone and end its open requests
-      description: Needs the owner's token. The callsign may be followed by @, or by @ and the handheld's ID.
+      description: Needs the owner's token. The callsign may be followed by @, or by @ and the handheld's ID. A repeat with the same idempotency key succeeds too.
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}]
       responses:
         "204": {description: The token is invalid.}
         default: {$ref: "#/components/responses/Problem"}
@@ -956,6 +958,7 @@ components:
           properties:
             position: {$ref: "#/components/schemas/Position"}
             handheld_position: {$ref: "#/components/schemas/Position", description: "It is position, unless that is the last report of the caller's own browser."}
+            mission: {type: string, description: "The fingerprint of the mission. Addresses and cursors have a meaning only within it."}
             scan_core_count: {type: integer, description: "The cores on which the handheld can scan images itself."}
             drones: {type: array, items: {type: string}, description: "The drones that the handheld has a link to, also through other handhelds."}
             gateway: {$ref: "#/components/schemas/Contact", description: "The handheld that hears the drone, if this one reaches it only through others."}

@@ -71,6 +71,25 @@ func TestPrivateReportIsInNoOtherPersonsSentList(t *testing.T) {
 	}
 }
 
+func TestRepeatedPairingAndRevocationChangeNothing(t *testing.T) {
+	f := newFixture(t, inprocess.Options{})
+	pairWithKey := func(key string) client.Pairing {
+		return decodeResponse[client.Pairing](t, f.sendRequest("POST", own+"/phones", `{"callsign": "Anna"}`, "Idempotency-Key", key), http.StatusCreated)
+	}
+	for _, expected := range []string{"Anna", "Anna-2"} {
+		first := pairWithKey(expected)
+		require.Equal(t, expected, first.Callsign)
+		require.Equal(t, first.Token, pairWithKey(expected).Token)
+	}
+	f.Restart()
+	repeated := pairWithKey("Anna-2")
+	require.Equal(t, "Anna-2", repeated.Callsign)
+	require.Equal(t, http.StatusOK, f.sendRequest("GET", own, "", "Authorization", "Bearer "+repeated.Token).status)
+	for index, key := range []string{"first", "first", "second"} {
+		require.Equal(t, []int{http.StatusNoContent, http.StatusNoContent, http.StatusNotFound}[index], f.sendRequest("DELETE", own+"/phones/Anna-2", "", "Idempotency-Key", key).status)
+	}
+}
+
 func TestCallsignOfDotsCanBeRevoked(t *testing.T) {
 	f := newFixture(t, inprocess.Options{})
 	pairing := f.pairPhone("h0", "..")

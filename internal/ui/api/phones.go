@@ -25,6 +25,10 @@ const maxSmallRequestBytes = 4 << 10
 
 func (s *Server) pairPhone(e *exchange) error {
 	var request client.PairingRequest
+	idempotencyKey := e.parseIdempotencyKey()
+	if e.err != nil {
+		return e.err
+	}
 	if _, err := e.readJSON(maxSmallRequestBytes, &request); err != nil {
 		return err
 	}
@@ -32,7 +36,7 @@ func (s *Server) pairPhone(e *exchange) error {
 	if err != nil {
 		return err
 	}
-	phone, token, err := e.user.Phones.PairPhone(e.request.Context(), request.Callsign, request.IsSamePerson)
+	phone, token, err := e.user.Phones.PairPhone(e.request.Context(), request.Callsign, request.IsSamePerson, idempotencyKey)
 	if err != nil {
 		return err
 	}
@@ -95,7 +99,11 @@ func (e *exchange) getPhoneCallsign() string {
 }
 
 func revokePhone(e *exchange) error {
-	if err := e.user.Phones.RevokePhone(e.request.Context(), e.getPhoneCallsign()); err != nil {
+	idempotencyKey := e.parseIdempotencyKey()
+	if e.err != nil {
+		return e.err
+	}
+	if err := e.user.Phones.RevokePhone(e.request.Context(), e.getPhoneCallsign(), idempotencyKey); err != nil {
 		return err
 	}
 	e.writer.WriteHeader(http.StatusNoContent)

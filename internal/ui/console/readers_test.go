@@ -3,9 +3,11 @@ package console
 import (
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/mission/event"
 	"github.com/vuhara/swarmnet/internal/mission/fold"
 	"github.com/vuhara/swarmnet/internal/mission/incident"
 )
@@ -103,5 +105,37 @@ func TestEachPersonReadsOnlyTheirOwnEditsOfAMarker(t *testing.T) {
 		require.Equal(t, fold.StateCancelled, shown[0].State)
 		require.Nil(t, shown[0].Position)
 		require.Empty(t, p.listIncidents("q=second"))
+	})
+}
+
+func TestReplacementLearnsTheCallsignsOfItsPredecessor(t *testing.T) {
+	runMission(t, func(m *mission) {
+		lost := m.nodes[3]
+		lost.applyChange(func() { lost.process.replica.AddPairing("Ana", testTime, 7, false) })
+		m.deliverAll()
+		p := m.replaceRescuer(3, 20)
+		for _, phase := range []string{"on arrival", "after a restart"} {
+			var callsigns []string
+			p.applyChange(func() {
+				p.process.replica.ObservePairings(func(pairing *event.Record) { callsigns = append(callsigns, pairing.Phone) })
+			})
+			m.deliverAll()
+			p.applyChange(func() { assert.Equal(t, []string{"Ana"}, callsigns, phase) })
+			m.restart(p)
+		}
+	})
+}
+
+func TestReplacementLearnsACallsignWhosePairingEventIsLost(t *testing.T) {
+	runMission(t, func(m *mission) {
+		m.send(m.nodes[3], "Ana", client.Mayday{Text: privateText}, client.AddressCommandPost)
+		m.send(m.nodes[0], "", privateText, "Ben@h3", client.AddressCommandPost)
+		m.deliverAll()
+		p, isReserved := m.replaceRescuer(3, 20), map[string]bool{}
+		p.applyChange(func() {
+			p.process.replica.ObservePairings(func(pairing *event.Record) { isReserved[pairing.Phone] = true })
+		})
+		m.deliverAll()
+		p.applyChange(func() { assert.Equal(t, map[string]bool{"Ana": true, "Ben": true}, isReserved) })
 	})
 }

@@ -16,6 +16,7 @@ interface Status extends Contact {
   position?: Position;
   handheld_position?: Position;
   drones: string[];
+  mission?: string;
   scan_core_count?: number;
   gateway?: Contact;
   nearby_count?: number;

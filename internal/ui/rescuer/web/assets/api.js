@@ -3,7 +3,7 @@
 
 import { askConfirmation, showNotice } from "./dialog.js";
 
-const TOKEN_KEY = "swarmnet.token";
+export const TOKEN_KEY = "swarmnet.token";
 const REQUEST_TIMEOUT_MS = 60_000;
 const RETRY_DELAY_MS = 1000;
 // After "unauthorized", the request succeeds once the phone is paired again.

@@ -60,3 +60,5 @@ export function deleteFile(key) {
   unsavedFiles.delete(key);
   runTransaction("readwrite", (store) => store.delete(key));
 }
+
+export const deleteAllFiles = () => runTransaction("readwrite", (store) => store.clear());

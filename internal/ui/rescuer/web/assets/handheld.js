@@ -3,6 +3,7 @@
 import { formatQuery, getToken, isTokenRefused, requestJSON, setToken } from "./api.js";
 import { createNode, getDialog, getInput, render } from "./dom.js";
 import { Poller, onChange, state } from "./state.js";
+import { selectMission } from "./storage.js";
 
 const [INITIAL_OUTBOX_LIMIT, MAX_OUTBOX_LIMIT] = [200, 1000];
 const STATUS_TIMEOUT_MS = 6000;
@@ -94,8 +95,10 @@ export async function connectHandheld(name) {
       state.error = result instanceof Error ? result : null;
       if (state.error) return;
       state.statusReceivedAt = Date.now();
-      if (state.status.address && state.status.address !== result.address) location.reload(); // another handheld has taken over this URL
-      else resolve((state.status = result));
+      const { address, mission = result.mission } = state.status;
+      if (address && (address !== result.address || mission !== result.mission)) return location.reload(); // another handheld or mission has taken over this URL
+      if (!address) selectMission(result.mission);
+      resolve((state.status = result));
     }).start();
   });
   outboxPoller.start();

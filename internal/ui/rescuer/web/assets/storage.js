@@ -1,11 +1,33 @@
 // Small values of one rescuer that outlast a page load, and that the tabs of one browser share.
 
+import { TOKEN_KEY } from "./api.js";
+import { deleteAllFiles } from "./files.js";
 import { scheduleRender, state } from "./state.js";
+
+const MISSION_KEY = "swarmnet.mission";
 
 /** @type {Map<string, unknown>} */
 const cache = new Map();
 /** @param {string} name */
 export const getStorageKey = (name) => `swarmnet.${state.status.address}.${name}`;
+
+/**
+ * Deletes the values and files of another mission, in which the same addresses were other persons. It must precede their first use.
+ * @param {string | undefined} mission
+ */
+export function selectMission(mission) {
+  const previous = localStorage.getItem(MISSION_KEY);
+  if (!mission || mission === previous) return;
+  if (previous) {
+    Object.keys(localStorage).filter((key) => key.startsWith("swarmnet.") && key !== TOKEN_KEY && key !== MISSION_KEY).forEach((key) => localStorage.removeItem(key));
+    deleteAllFiles();
+  }
+  try {
+    localStorage.setItem(MISSION_KEY, mission);
+  } catch (error) {
+    console.warn("the mission was not saved", error);
+  }
+}
 
 addEventListener("storage", ({ key }) => {
   cache.delete(key ?? "");

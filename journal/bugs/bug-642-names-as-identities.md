@@ -1,0 +1,30 @@
+# Bug 642: a name or an address stood for an identity
+
+**Found by** independent tests of access, connectors and the mission log. A new person read a former holder's private incidents, a token opened the next handheld on its computer,
+and the page sent an exercise's mayday into the next mission.
+
+| Name | Cause | Fix |
+|---|---|---|
+| A handheld's callsign | Any later member with it counts as the replacement, and `enroll` checked only the members | `Enroll` refuses the callsign of a revoked handheld, and names `replace`. A device list now also skips one that differs in invisible characters |
+| A phone's callsign | Only the handheld's own pairing events reserved one | Those of its predecessors do too. That alone failed the first reproduction, so any event that names a phone of a predecessor also reserves its callsign |
+| The data directory | Its credentials belonged to a mission | `credentials.device` names their handheld. Without that file, another handheld's store decides |
+| The browser's storage | Its keys had only the address, which every mission reuses | The status has `mission`. A page that meets another deletes its values and files |
+| A repeated pairing | The API ignored the idempotency key, so the repeat was a second person | The phone's record has the request's digest, also for a revocation |
+
+**Options.** A signed link from a replacement to its predecessor would need a new bulletin, which the sixth release would ignore. The authority is the only source of callsigns, so its refusal suffices.
+The mission in each storage key would keep an earlier mission's private texts in the browser for good, and would need a migration of the unsent messages at the upgrade.
+A repeated pairing returns the same token while the handheld runs, because a delayed first request would otherwise invalidate the token of its repeat.
+
+**Cost.** One small file in the data directory, and the optional field `request_digest` in a phone's record.
+
+**Tests.** `identity.TestOnlyReplaceContinuesTheCallsignOfARevokedHandheld`, `console.TestReplacementLearnsTheCallsignsOfItsPredecessor`, `TestReplacementLearnsACallsignWhosePairingEventIsLost`,
+`field.TestOwnerTokenOpensNoOtherHandheldOfTheMission`,
+`api.TestRepeatedPairingAndRevocationChangeNothing`, and "sends nothing that was queued in another mission" of `unsent.test.js`.
+
+## Open
+
+- A namesake whom an earlier release has enrolled still counts as the replacement.
+- Values that the sixth release has saved name no mission, so the first page of this release takes them for its own.
+- A page that stays open across two missions with one configured token can repeat an unsent message before its next status request.
+- A new person who is paired on a blank disk or a replacement reads the former holder's messages until the pairing event arrives, and a mayday can show the other's `last_known` until then.
+  The five random histories with that position, and the four unexplained ones, were not traced.
