@@ -20,9 +20,11 @@ The rule that was chosen errs toward fewer readers: a root that came by repair, 
 
 **Tests.** The five of `console/readers_test.go`, `api.TestPrivateReportIsInNoOtherPersonsSentList` and `TestStatusOfAMessageFollowsItsPhone`, which required the quotation and now forbids it.
 The oracle of `TestRandomHistoriesConverge` no longer exempts markers and findings from its search for private words.
+`api.TestRandomHistoriesShowNoPrivateWordToOthers` searches eleven listings and each sent message with every person's token, through a reused callsign, a team move, a lost disk and both kinds of revocation.
 
 ## Open
 
 - A post that has not heard of a move still sends an assigned team's private text to the former member. It cannot know better, and waiting for a newer roster would delay every assignment.
 - The readers of one mayday or sighting of an incident see the position that another one gives it.
 - There are two deciding functions: `fold.listReaders` for events, and `Inbox.ListAddressees` for messages.
+- The search with tokens has no assignments or replacements, and omits the console's exports, pictures, event streams and TAK.
