@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/identity"
 	"github.com/vuhara/swarmnet/internal/mission/roster"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
@@ -32,6 +33,15 @@ const (
 type guest struct {
 	message.Phone
 	ReceivedAt time.Time // of the person's latest message
+	// arrivalTime is ReceivedAt by the monotonic clock, which no correction of the time of day moves. It is nil after a restart.
+	arrivalTime *time.Duration
+}
+
+func (g guest) getAge(clock mesh.Clock) time.Duration {
+	if g.arrivalTime != nil {
+		return clock.Now() - *g.arrivalTime
+	}
+	return clock.WallTime().Sub(g.ReceivedAt)
 }
 
 // GuestTable records the guests of each team whose messages reach this handheld.
@@ -52,7 +62,8 @@ func (t *GuestTable) recordDelivery(delivery message.Delivery) {
 	if !t.isFromGuest(delivery) {
 		return
 	}
-	team, added := identity.FoldCallsign(delivery.Channel), guest{getAuthor(delivery), delivery.ReceivedAt}
+	team, added, clock := identity.FoldCallsign(delivery.Channel), guest{Phone: getAuthor(delivery), ReceivedAt: delivery.ReceivedAt}, t.member.Environment.Clock
+	added.arrivalTime = new(clock.Now() - max(0, added.getAge(clock))) // a start repeats earlier deliveries
 	t.byTeam[team] = appendGuests([]guest{added}, t.byTeam[team]...)
 	t.handheld.derived.writeRecord(delivery.Cursor, func() ([]store.Operation, error) { return []store.Operation{t.encodeGuests(team)}, nil })
 }
@@ -111,7 +122,7 @@ func (t *GuestTable) indexInbox(ctx context.Context) error {
 			break
 		}
 		if team := identity.FoldCallsign(delivery.Channel); t.isFromGuest(delivery) {
-			earlier[team] = appendGuests(earlier[team], guest{getAuthor(delivery), delivery.ReceivedAt})
+			earlier[team] = appendGuests(earlier[team], guest{Phone: getAuthor(delivery), ReceivedAt: delivery.ReceivedAt})
 		}
 	}
 	return t.service.config.Loop.Call(ctx, func() {
@@ -141,10 +152,9 @@ func (u User) ListGuests(ctx context.Context, team string) ([]roster.Contact, er
 		return nil, err
 	}
 	return callOnLoop(ctx, u.service, func() (contacts []roster.Contact, _ error) {
-		now := u.member.Environment.Clock.WallTime()
 		for _, known := range u.Guests.byTeam[identity.FoldCallsign(team)] {
 			contact := u.GetRoster().GetPhone(known.Handheld, known.Callsign)
-			if now.Sub(known.ReceivedAt) < channelSenderWindow && !contact.IsRevoked && contact != u.GetContact() && !contact.ID.IsCamera() {
+			if known.getAge(u.member.Environment.Clock) < channelSenderWindow && !contact.IsRevoked && contact != u.GetContact() && !contact.ID.IsCamera() {
 				contacts = append(contacts, contact)
 			}
 		}

@@ -171,12 +171,16 @@ func (u User) ResolveRequest(ctx context.Context, key string, addresses []string
 	if addressErr == nil || key == "" {
 		return request, addressErr
 	}
-	return readOnLoop(ctx, u.Handheld, func() (message.Request, error) {
+	first, err := readOnLoop(ctx, u.Handheld, func() (message.Request, error) {
 		if first, isFound := u.member.Messages.GetByKey(key); isFound && first.Address == request.Address {
 			return first.Request, nil
 		}
 		return request, addressErr
 	})
+	if errors.Is(err, addressErr) {
+		return request, err // AddGuests needs its Channel
+	}
+	return first, err
 }
 
 // ListMessages returns a page of up to limit of the user's sent messages, newest first. It starts after the

@@ -22,7 +22,8 @@ var ErrUnknownRecipient = errors.New("unknown recipient")
 // constants. The channel is the team, if exactly one is addressed.
 //
 // The name of a handheld addresses its owner, and a group addresses every person of its handhelds.
-// A team or all hands includes the sender's handheld only if that has paired phones.
+// A team or all hands includes the sender's handheld only if that has paired phones. The sender's own team may lack
+// other members, unless the message then has no other recipient; with that error, the request still has its Channel.
 func (r *Roster) AddressMessage(sender Contact, addresses []string) (message.Request, error) {
 	request := message.Request{Content: message.Content{SenderPhone: sender.Phone}, Address: digestAddresses(addresses)}
 	if len(addresses) == 0 {
@@ -38,11 +39,10 @@ func (r *Roster) AddressMessage(sender Contact, addresses []string) (message.Req
 			continue
 		}
 		team, contacts, err := r.resolveAddress(sender, address)
-		if err != nil && identity.FoldCallsign(address) == client.AddressOwnTeam { // a rescuer who is alone must still reach the other addresses
+		isOwnTeam := identity.FoldCallsign(address) == client.AddressOwnTeam || team != "" && identity.FoldCallsign(team) == identity.FoldCallsign(sender.Team)
+		if err != nil && isOwnTeam { // a rescuer who is alone must still reach the other addresses
 			emptyTeamErr = err
-			continue
-		}
-		if err != nil {
+		} else if err != nil {
 			return request, err
 		}
 		if team != "" && !slices.Contains(teams, team) {
@@ -62,6 +62,9 @@ func (r *Roster) AddressMessage(sender Contact, addresses []string) (message.Req
 			}
 		}
 	}
+	if len(teams) == 1 {
+		request.Channel = teams[0]
+	}
 	if emptyTeamErr != nil && !isAllHands && len(phones) == 0 && !slices.ContainsFunc(request.Recipients, func(id mesh.NodeID) bool { return id != sender.ID }) {
 		return request, emptyTeamErr
 	}
@@ -73,9 +76,6 @@ func (r *Roster) AddressMessage(sender Contact, addresses []string) (message.Req
 	if isAllHands {
 		request.Channel, request.Recipients, request.IncludesSender = message.AllHands, nil, r.HasPhones(sender.ID)
 		return request, nil
-	}
-	if len(teams) == 1 {
-		request.Channel = teams[0]
 	}
 	request.RecipientPhones = slices.DeleteFunc(phones, func(phone message.Phone) bool { return slices.Contains(request.Recipients, phone.Handheld) })
 	for _, phone := range request.RecipientPhones {
@@ -144,7 +144,7 @@ func (r *Roster) resolveTeam(sender Contact, members []mesh.NodeID) (team string
 		}
 	}
 	if len(contacts) == 0 {
-		return "", nil, fmt.Errorf("%w: team %s has no other member", cause, team)
+		return team, nil, fmt.Errorf("%w: team %s has no other member", cause, team)
 	}
 	return team, contacts, nil
 }

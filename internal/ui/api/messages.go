@@ -82,8 +82,11 @@ func (s *Server) receiveMessage(e *exchange, key string) (request message.Reques
 		return request, nil, fmt.Errorf("%w: the limit is %d bytes, except for a photo", errTooLarge, maxPlainRequestBytes)
 	}
 	request, err = e.user.ResolveRequest(e.request.Context(), key, decoded.To)
-	if err == nil && decoded.IncludesGuests {
-		request, err = e.user.AddGuests(e.request.Context(), request, decoded.To)
+	if decoded.IncludesGuests && request.Channel != "" {
+		recipientCount, addressErr := len(request.Recipients), err // a team without other members may have guests
+		if request, err = e.user.AddGuests(e.request.Context(), request, decoded.To); len(request.Recipients) == recipientCount {
+			err = cmp.Or(err, addressErr)
+		}
 	}
 	if err != nil {
 		return request, nil, err
