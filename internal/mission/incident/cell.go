@@ -1,6 +1,7 @@
 package incident
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"math"
@@ -181,6 +182,17 @@ func (r *refold) readCells(keys []string) error {
 		r.cells[keys[index]] = decodeCell(values[index])
 	}
 	return err
+}
+
+// isInCells reports whether the cells that were read have the present entries of record.
+func (r *refold) isInCells(record *fold.Incident) bool {
+	for key, expected := range listCellEntries(r.viewpoint.Roster.Origin, record) {
+		index := slices.IndexFunc(r.cells[key], func(e cellEntry) bool { return e.id == record.ID })
+		if index < 0 || !bytes.Equal(encodeCell(r.cells[key][index:index+1]), encodeCell([]cellEntry{expected})) {
+			return false
+		}
+	}
+	return true
 }
 
 // storeCells needs the mutex. addNeighbors has read the cells.

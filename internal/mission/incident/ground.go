@@ -3,6 +3,7 @@ package incident
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -16,6 +17,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/mission/replica"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/service"
+	"github.com/vuhara/swarmnet/internal/store"
 )
 
 // PageSidePixels is the maxSide of DrawCoverage for the pages.
@@ -105,6 +107,11 @@ func (l *Log) storeGround(changes []groundChange) {
 
 // writeGroundRecord needs the mutex.
 func (l *Log) writeGroundRecord(change groundChange) {
+	if counts := l.rebuilder.changedScanCounts; counts != nil {
+		if counts[change.key] = len(change.ground.Scans); change.isWithdrawn {
+			counts[change.key] = 0
+		}
+	}
 	if change.isWithdrawn {
 		l.delete(change.key)
 		l.ground.footprintCount -= len(change.ground.Scans)
@@ -217,7 +224,7 @@ func (l *Log) visitGroundEvents(ctx context.Context, visit func(storedGround)) e
 	return nil
 }
 
-// visitGround calls visit with each record, written or not. It skips damaged ones, whose ground then shows as unsearched.
+// visitGround calls visit with each record, written or not. A rebuild restores the damaged ones.
 func (l *Log) visitGround(ctx context.Context, visit func(storedGround)) error {
 	visitValue := func(value []byte) {
 		var ground storedGround
@@ -235,7 +242,9 @@ func (l *Log) visitGround(ctx context.Context, visit func(storedGround)) error {
 	l.mutex.RUnlock()
 	err := l.handheld.VisitRecords(ctx, groundPrefix, func(stored service.Record) error {
 		if _, isUnwritten := unwritten[stored.Key]; !isUnwritten {
-			visitValue(stored.Value)
+			if visitValue(stored.Value); errors.Is(stored.Err, store.ErrCorrupt) {
+				l.requestRebuild()
+			}
 		}
 		return checkReadable(stored)
 	})

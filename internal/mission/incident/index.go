@@ -58,15 +58,6 @@ func (e *entry) isResident() bool {
 	return e.kind != fold.KindSurvivor || e.readers != nil || e.answered != nil || e.isAssigned
 }
 
-// clone returns an entry that shares no memory with a page.
-func (e *entry) clone() *entry {
-	copied := &entry{id: strings.Clone(e.id), revision: e.revision}
-	for _, key := range e.keys {
-		copied.keys = append(copied.keys, strings.Clone(key))
-	}
-	return copied
-}
-
 // getRank orders incidents by importance. A survivor incident's rank is its probability until it has a verdict
 // or an assignee.
 func (e *entry) getRank() float64 {
@@ -194,11 +185,15 @@ func (x *index) getRecordKey(id string) string {
 func (x *index) setEntry(added *entry, changeNumber uint64) {
 	x.removeEntry(added.id)
 	added.changeNumber, x.byID[added.id] = changeNumber, added
-	for _, key := range added.keys {
-		x.byKey[key] = added
-	}
+	x.addKeys(added)
 	if added.isOpen() && (added.kind == fold.KindMayday || added.kind == fold.KindMessage) {
 		x.openByAddress[added.address] = append(x.openByAddress[added.address], added)
+	}
+}
+
+func (x *index) addKeys(e *entry) {
+	for _, key := range e.keys {
+		x.byKey[key] = e
 	}
 }
 

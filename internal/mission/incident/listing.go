@@ -238,7 +238,11 @@ func (l *Log) selectMatches(ctx context.Context, query Query) (*selection, error
 
 // visitPage calls visit with consecutive parts of the page, and returns the page without its incidents.
 func (l *Log) visitPage(ctx context.Context, query Query, visit func([]*fold.Incident) error) (List, error) {
-	s, err := l.selectMatches(ctx, query)
+	var s *selection
+	err := l.retryAfterRebuild(ctx, func() (err error) {
+		s, err = l.selectMatches(ctx, query)
+		return err
+	})
 	if err != nil {
 		return List{}, err
 	}
@@ -367,6 +371,14 @@ type Cluster struct {
 // ListClusters returns the first query.Limit clusters in the order of rank, and the number of incidents in the others.
 // With GroupBatch, the incidents of a batch that are below fold.AlarmProbability form one cluster, wherever they are.
 func (l *Log) ListClusters(ctx context.Context, query Query, cellSideM float64) (clusters []Cluster, omittedCount int, err error) {
+	err = l.retryAfterRebuild(ctx, func() (err error) {
+		clusters, omittedCount, err = l.selectClusters(ctx, query, cellSideM)
+		return err
+	})
+	return clusters, omittedCount, err
+}
+
+func (l *Log) selectClusters(ctx context.Context, query Query, cellSideM float64) (clusters []Cluster, omittedCount int, err error) {
 	type clusterKey struct {
 		cell          gridCell
 		kind, batchID string

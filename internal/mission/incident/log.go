@@ -101,7 +101,6 @@ type Log struct {
 	refreshRequests chan chan error
 	unreadableIDs   chan []string // incidents that a query could not decode
 	loaded          chan struct{} // closed once the index is complete
-	rebuiltPages    sync.Map      // the contents of damaged pages that a query has derived, by number
 	positionSource  atomic.Pointer[PositionSource]
 	responseMutex   sync.Mutex // makes each response see the previous one
 
@@ -114,9 +113,10 @@ type Log struct {
 	recent           ordered.Map[string, *fold.Incident] // the latest changes, written or not
 	status           replica.Status                      // at the start of the latest complete pass
 	hasBacklog       bool                                // of bulk changes
-	err              error                               // of the latest pass
-	revokedAssignees []string                            // the names of those that have an open assignment and no replacement
-	changed          chan struct{}                       // closed and replaced after each pass
+	isRebuilding     bool
+	err              error         // of the latest pass
+	revokedAssignees []string      // the names of those that have an open assignment and no replacement
+	changed          chan struct{} // closed and replaced after each pass
 
 	// The remaining fields belong to the goroutine of Run.
 	viewpoint    fold.Viewpoint
@@ -127,6 +127,7 @@ type Log struct {
 	tracker      positionTracker
 	assignments  assignmentTable
 	evictor      evictor
+	rebuilder    rebuilder
 	// maydayOutlines has every mayday that an incident has had.
 	maydayOutlines map[message.ID]fold.MaydayOutline
 }
@@ -157,6 +158,8 @@ func (l *Log) addChange(change replica.Change) {
 	q := &l.changes
 	q.mutex.Lock()
 	switch {
+	case change.Key == replica.LossKey:
+		l.rebuilder.isRequested.Store(true)
 	case !change.IsBulk:
 		q.urgent = append(q.urgent, change)
 	case len(q.bulk) < maxQueuedCount:
@@ -184,6 +187,7 @@ func (l *Log) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { l.drawGround(ctx) })
 	l.followChanges(ctx)
+	l.rebuilder.stopRebuild()
 	tasks.Wait()
 }
 
@@ -209,7 +213,7 @@ func (l *Log) followChanges(ctx context.Context) {
 			l.writeChanges(ctx)
 		case <-ctx.Done():
 		}
-		l.storeRebuiltPages(ctx)
+		repairErr = cmp.Or(repairErr, l.advanceRebuild(ctx))
 		err := errors.Join(l.refoldTeamDependents(ctx), l.foldChanges(ctx))
 		l.setError(ctx, errors.Join(err, repairErr, maintenanceErr, l.writeErr))
 		if result != nil {
@@ -217,7 +221,7 @@ func (l *Log) followChanges(ctx context.Context) {
 		}
 		switch {
 		case maintenance != nil:
-		case l.err != nil || l.status.Err != nil:
+		case l.err != nil || l.status.Err != nil || l.rebuilder.isRequested.Load():
 			maintenance = time.After(retryDelay)
 		case len(l.unwritten) > 0 || l.tasks.isFollowUpDue || l.tasks.isRepeatDue:
 			maintenance = time.After(writeDelay)
@@ -274,7 +278,7 @@ func (l *Log) foldChanges(ctx context.Context) error {
 		q.mutex.Unlock()
 		if len(batch) == 0 || urgentCount == 0 && (dueCount <= 0 || foldedCount >= 4*maxFoldedCount) {
 			l.mutex.Lock()
-			l.status, l.hasBacklog = status, hasMore && l.writeErr == nil || dueCount > 0
+			l.status, l.hasBacklog = status, hasMore && l.writeErr == nil || dueCount > 0 || l.rebuilder.isAwaited()
 			l.mutex.Unlock()
 			if l.hasBacklog || len(batch) > 0 {
 				l.wake()
@@ -355,6 +359,9 @@ func (l *Log) GetProgress() Progress {
 	progress := Progress{Cursor: l.status.InboxCursor, ChangeCount: l.index.changeCount, Changed: l.changed}
 	if err := cmp.Or(l.err, l.status.Err); err != nil {
 		progress.Faults = append(progress.Faults, "The incident log is not current: "+err.Error())
+	}
+	if l.isRebuilding || l.status.IsReportingAll {
+		progress.Faults = append(progress.Faults, "The incident log is checking its lists after disk damage or an upgrade, and may omit or repeat findings until that ends")
 	}
 	if l.status.IsFull {
 		progress.Faults = append(progress.Faults, "The incident log is full: new unlikely findings and long urgent messages are not listed here until the command post closes others or the disk has more space")

@@ -209,15 +209,15 @@ func (p *pageOutline) decode(value []byte) (isValid bool) {
 }
 
 func (l *Log) loadOutlines(ctx context.Context) error {
-	var damaged []*pageOutline
-	err := l.handheld.VisitRecords(ctx, outlinePrefix, func(stored service.Record) error {
+	return l.handheld.VisitRecords(ctx, outlinePrefix, func(stored service.Record) error {
 		if err := checkReadable(stored); err != nil {
 			return err
 		}
 		page := &pageOutline{}
 		page.number, _ = strconv.ParseUint(strings.TrimPrefix(stored.Key, outlinePrefix), 10, 64) // getPageKey formatted it
 		if !page.decode(stored.Value) {
-			damaged = append(damaged, &pageOutline{number: page.number})
+			page = &pageOutline{number: page.number}
+			l.requestRebuild()
 		}
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
@@ -228,16 +228,6 @@ func (l *Log) loadOutlines(ctx context.Context) error {
 		}
 		return nil
 	})
-	if err != nil || damaged == nil {
-		return err
-	}
-	contents, err := l.rebuildPages(ctx, damaged, true)
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for index := 0; err == nil && index < len(damaged); index++ {
-		l.storePages(pageSet{damaged[index].number: {damaged[index], contents[index], true}})
-	}
-	return err
 }
 
 // visitPages reads pages from the disk, and calls visit as pageOutline.visitEntries does.
@@ -248,74 +238,41 @@ func (l *Log) visitPages(ctx context.Context, pages []*pageOutline, visit func(*
 			return err
 		}
 		for index, page := range chunk {
+			if contents[index] == nil {
+				return errPageLost
+			}
 			page.visitEntries(contents[index], visit)
 		}
 	}
 	return nil
 }
 
-// readPages derives a damaged page from the records of the findings, and makes it part of the next write.
+// errPageLost is returned to a query that has met a lost page. Its outlines are then outdated.
+var errPageLost = fmt.Errorf("%w: a page of the index of the findings is lost, and is being derived again", store.ErrUnreadable)
+
+// readPages returns nil in place of a lost page, and requests a rebuild.
 func (l *Log) readPages(ctx context.Context, pages []*pageOutline) ([][]byte, error) {
 	keys := make([]string, len(pages))
 	for index, page := range pages {
 		keys[index] = getPageKey(pagePrefix, page.number)
 	}
 	contents, err := l.readValues(ctx, keys)
-	if err == nil && slices.ContainsFunc(contents, func(content []byte) bool { return content == nil }) {
-		var rebuilt [][]byte
-		rebuilt, err = l.rebuildPages(ctx, pages, false)
-		for index := 0; err == nil && index < len(pages); index++ {
-			if contents[index] == nil {
-				contents[index] = rebuilt[index]
-				l.rebuiltPages.Store(pages[index].number, rebuilt[index])
-				l.wake()
-			}
-		}
-	}
 	if err != nil {
 		return nil, fmt.Errorf("read the index of the findings: %w", err)
+	}
+	if slices.ContainsFunc(contents, func(content []byte) bool { return content == nil }) {
+		l.requestRebuild()
 	}
 	return contents, nil
 }
 
-// storeRebuiltPages runs on the goroutine of Run. It keeps a page that has been written since it was rebuilt.
-func (l *Log) storeRebuiltPages(ctx context.Context) {
-	for number, content := range l.rebuiltPages.Range {
-		l.rebuiltPages.Delete(number)
-		key := getPageKey(pagePrefix, number.(uint64))
-		if values, err := l.readValues(ctx, []string{key}); err == nil && values[0] == nil {
-			l.mutex.Lock()
-			l.put(key, content.([]byte))
-			l.mutex.Unlock()
-		}
+// retryAfterRebuild calls query, and calls it again if it has met a lost page. It must not run on the goroutine of Run.
+func (l *Log) retryAfterRebuild(ctx context.Context, query func() error) error {
+	err := query()
+	if errors.Is(err, errPageLost) && l.Refresh(ctx) == nil {
+		err = query()
 	}
-}
-
-// rebuildPages returns the contents of pages. With marksCurrent it also fills in their isCurrent.
-func (l *Log) rebuildPages(ctx context.Context, pages []*pageOutline, marksCurrent bool) ([][]byte, error) {
-	contents, hasDamage := make([][]byte, len(pages)), false
-	err := l.handheld.VisitRecords(ctx, findingPrefix, func(stored service.Record) error {
-		if errors.Is(stored.Err, store.ErrUnreadable) {
-			return stored.Err
-		}
-		if record := decodeIncident(stored.Value); record != nil {
-			if index := slices.IndexFunc(pages, func(page *pageOutline) bool { return page.number == record.Revision/pageEntryCount }); index >= 0 {
-				if contents[index] = appendEntry(contents[index], newEntry(record, fold.Viewpoint{})); marksCurrent {
-					pages[index].isCurrent[record.Revision%pageEntryCount/64] |= 1 << (record.Revision % 64)
-				}
-			}
-		} else {
-			hasDamage = true
-		}
-		return nil
-	})
-	if err == nil && hasDamage { // no index may list that finding now
-		err = l.handheld.ReportAllEvents(ctx)
-	}
-	for index := range contents {
-		contents[index] = append([]byte{}, contents[index]...)
-	}
-	return contents, err
+	return err
 }
 
 // changedPage is a copy of a page that a refold changes.

@@ -195,27 +195,17 @@ func (r *refold) addIncidents(ids []string, isListed bool) error {
 			r.previous[id] = record
 			r.request(event.ParseIDs(listRootIDs(record)...)...)
 		} else if isListed && !slices.ContainsFunc(r.damaged, func(other *entry) bool { return other.id == id }) {
-			err = r.addDamaged(id)
+			r.addDamaged(id)
 		}
 	}
 	return err
 }
 
-// addDamaged takes the roots of a lost record from its entry.
-func (r *refold) addDamaged(id string) (err error) {
-	r.logger.Warn("an incident's record is damaged, and is derived again", "incident", id)
-	found := r.index.findEntry(id)
-	if found == nil {
-		err = r.visitPages(r.ctx, r.index.listPages(), func(e *entry) {
-			if e.id == id {
-				found = e.clone()
-			}
-		})
-	}
-	found = cmp.Or(found, &entry{id: id})
+// addDamaged takes the roots of a lost record from its resident entry. A rebuild handles one that is on a page.
+func (r *refold) addDamaged(id string) {
+	found := cmp.Or(r.index.findEntry(id), &entry{id: id})
 	r.damaged = append(r.damaged, found)
 	r.request(event.ParseIDs(append([]string{id}, found.keys...)...)...)
-	return err
 }
 
 func listRootIDs(record *fold.Incident) []string {
@@ -286,6 +276,11 @@ func (r *refold) commit() error {
 	}
 	for _, record := range changed {
 		r.storeIncident(record, pages)
+	}
+	for _, record := range r.current { // after a loss, a removed incident may have had the roots of an unchanged one
+		if resident := r.index.byID[record.ID]; resident != nil && len(stale) > 0 {
+			r.index.addKeys(resident)
+		}
 	}
 	r.storeCells(changed, removed)
 	r.storePages(pages)

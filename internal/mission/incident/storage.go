@@ -20,6 +20,7 @@ import (
 
 // The keys of the log. All are archived, and all can be derived from the events.
 const (
+	viewPrefix          = "view/"
 	summaryKey          = "view/summary"
 	residentPrefix      = "view/incident/" // incident ID: a storedIncident whose entry is in memory
 	findingPrefix       = "view/finding/"  // incident ID: a storedIncident whose entry is on a page
@@ -34,6 +35,7 @@ const (
 )
 
 const (
+	summaryFormat = 1
 	// maxRecentCount is the number of changed incidents that stay decoded in memory.
 	maxRecentCount = 2048
 	// maxUnwrittenCount is the number of changed records from which the log writes without waiting for writeDelay.
@@ -45,6 +47,7 @@ type summary struct {
 	ChangeCount    uint64 `json:"change_count"`
 	FootprintCount int    `json:"footprint_count"`
 	ShownCursor    uint64 `json:"shown_cursor"`
+	Format         int    `json:"format"` // 0 for format 5
 }
 
 // storedIncident is the JSON form of an incident on disk.
@@ -106,7 +109,11 @@ func (l *Log) readValues(ctx context.Context, keys []string) ([][]byte, error) {
 	stored, err := l.handheld.ReadRecords(ctx, storedKeys)
 	for index := 0; err == nil && index < len(stored); index++ {
 		if err = checkReadable(stored[index]); stored[index].Err == nil {
-			values[indexes[index]] = stored[index].Value
+			if values[indexes[index]] = stored[index].Value; stored[index].Value == nil {
+				values[indexes[index]] = []byte{}
+			}
+		} else if errors.Is(stored[index].Err, store.ErrCorrupt) && needsRebuild(stored[index].Key) {
+			l.requestRebuild()
 		}
 	}
 	return values, err
@@ -195,10 +202,19 @@ func (l *Log) loadRecords(ctx context.Context) error {
 	if loaded.ShownCursor > 0 {
 		l.shownCursor = max(l.shownCursor, loaded.ShownCursor+restartCursorGap)
 	}
-	if err == nil && damagedIDs != nil { // nothing else lists the further sightings of a damaged finding
-		err = l.handheld.ReportAllEvents(ctx)
+	hasIncidents := len(l.index.byID)+len(l.index.outlines) > 0
+	// Nothing else lists the further sightings of a damaged finding. Format 5 has not rebuilt its views after a loss.
+	if damagedIDs != nil || hasIncidents && (!hasSummary || loaded.Format == 0) {
+		l.requestRebuild()
+	}
+	if err == nil {
+		err = l.readStoredChanges(ctx) // one may report a loss
 	}
 	l.mutex.Lock()
+	if l.rebuilder.isRequested.Load() {
+		l.index.changeCount += revisionGap
+		l.put(replica.LossKey, []byte{})
+	}
 	for _, id := range damagedIDs {
 		l.delete(residentPrefix + id) // its incident may now have another ID, or be on a page
 	}
@@ -239,6 +255,10 @@ func (l *Log) readStoredChanges(ctx context.Context) error {
 	err := l.handheld.VisitRecords(ctx, replica.ChangePrefix, func(stored service.Record) error {
 		if change := replica.ParseChange(stored.Key); l.unwritten[stored.Key].Delete || errors.Is(stored.Err, store.ErrUnreadable) {
 			return checkReadable(stored)
+		} else if change.Key == replica.LossKey {
+			if !q.hasReadStore {
+				l.requestRebuild()
+			}
 		} else if !change.IsBulk {
 			urgent = append(urgent, change)
 		} else if bulk = append(bulk, change); len(bulk) == maxQueuedCount {
@@ -262,7 +282,7 @@ func (l *Log) writeChanges(ctx context.Context) {
 	if l.writeErr = l.handheld.FlushEvents(ctx); l.writeErr != nil || len(l.unwritten) == 0 {
 		return
 	}
-	encoded, _ := json.Marshal(summary{l.index.changeCount, l.ground.footprintCount, l.shownCursor}) // integers always encode
+	encoded, _ := json.Marshal(summary{l.index.changeCount, l.ground.footprintCount, l.shownCursor, summaryFormat}) // integers always encode
 	operations := append(slices.Collect(maps.Values(l.unwritten)), store.Operation{Key: summaryKey, Value: encoded, Archive: true})
 	if l.writeErr = l.handheld.WriteRecords(ctx, operations); l.writeErr == nil {
 		l.mutex.Lock()

@@ -84,6 +84,7 @@ type Status struct {
 	Err              error  // why it has some events only in memory
 	ExcessBytes      int64  // that the subscriber should free with Evict
 	IsFull           bool   // it defers new events
+	IsReportingAll   bool   // see ReportAllEvents
 	CatchUp          CatchUp
 }
 
@@ -95,7 +96,7 @@ func (r *Replica) AwaitStatus(done func(Status, error)) {
 			return
 		}
 		isDone = true
-		status := Status{InboxCursor: r.receivedCursor, LostCount: r.scrub.lostCount, Err: r.writeErr, ExcessBytes: r.getExcessBytes(), IsFull: r.isFull()}
+		status := Status{InboxCursor: r.receivedCursor, LostCount: r.scrub.lostCount, Err: r.writeErr, ExcessBytes: r.getExcessBytes(), IsFull: r.isFull(), IsReportingAll: r.scrub.reportsAll}
 		if status.CatchUp = r.GetCatchUp(); len(r.queue) > 0 {
 			status.InboxCursor = r.queue[0].priorCursor
 		}

@@ -28,9 +28,14 @@ type scrubber struct {
 func (r *Replica) recoverScrub() {
 	value, err := r.config.Store.Get(scrubKey)
 	isUnfinished := !errors.Is(err, store.ErrNotFound)
-	r.scrub.reportsAll = r.config.Store.HasLostWrites() || isUnfinished && (err != nil || wire.NewReader(value).Bool())
-	if isUnfinished || r.scrub.reportsAll {
+	r.scrub.reportsAll = isUnfinished && (err != nil || wire.NewReader(value).Bool())
+	if isUnfinished || r.config.Store.HasLostWrites() {
 		r.startScrub()
+	}
+	if r.config.Store.HasLostWrites() { // the store reports it again only until the writes of this start are synced
+		r.unwritten.Set(LossKey, store.Operation{Key: LossKey, Value: []byte{}, Archive: true})
+		r.unwrittenChanges = append(r.unwrittenChanges, Change{Key: LossKey})
+		r.Flush(func(error) {}) // writeChanges repeats a refused write
 	}
 }
 
@@ -110,14 +115,15 @@ func (t *transaction) scrubRecord(key string) {
 		if t.getEventOrTombstone(event.ReadID(wire.NewReader([]byte(item.ID)))) == nil {
 			t.delete(key)
 		}
-	} else if stored := t.getEvent(event.ReadID(wire.NewReader([]byte(key[len(eventPrefix):])))); stored != nil {
+	} else if stored := t.getEventOrTombstone(event.ReadID(wire.NewReader([]byte(key[len(eventPrefix):])))); stored != nil {
+		t.lastCursor = max(t.lastCursor, stored.Cursor) // cursorKey may be lost
 		for _, id := range stored.setIDs {
 			itemKey := getItemKey(id, newItem(&stored.Event))
 			if _, isListed := t.get(itemKey); !isListed {
 				t.put(itemKey, []byte{})
 			}
 		}
-		if t.indexEvent(stored) || t.replica.scrub.reportsAll {
+		if !stored.isTombstone() && t.indexEvent(stored) || t.replica.scrub.reportsAll {
 			t.news = append(t.news, &input{record: stored.Record})
 		}
 	}

@@ -25,6 +25,8 @@ const (
 	itemPrefix     = "mission/item/"     // setID and setsync.Item: empty
 	// ChangePrefix begins the keys of the changes that the subscriber has not stored.
 	ChangePrefix = "mission/change/"
+	// LossKey is the Change.Key that reports the loss of records together with their keys. The subscriber must then check its own.
+	LossKey = ChangePrefix + "false/loss"
 )
 
 // The flags of a storedEvent. Format 5 has only the first.

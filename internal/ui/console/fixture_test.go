@@ -77,6 +77,7 @@ type commandPost struct {
 	capacityBytes   int64 // of records; 0 for no limit
 	usedBytes       int64 // caches countUsedBytes
 	writeErr        error
+	hasLostWrites   bool
 	readErrPrefix   string // if set, reads of the keys with it fail with store.ErrUnreadable
 	isSyncStalled   bool   // a new message stays pending, and its request times out
 	maxBodyBytes    int    // if set, the disk refuses a larger message

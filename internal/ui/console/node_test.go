@@ -115,7 +115,7 @@ func (r *process) IsHandingOver() bool { return r.p.network != nil && r.p.networ
 
 func (r *process) GetChannel(mesh.NodeID) mesh.Channel { return mesh.Channel{} }
 
-func (r *process) HasLostWrites() bool { return false }
+func (r *process) HasLostWrites() bool { return r.p.hasLostWrites }
 
 func (r *process) GetRestoreID() []byte { return r.p.getRecord(restoreIDKey).Value }
 
