@@ -43,7 +43,7 @@ func (l *MissionLog) startReplica() {
 	l.replica = replica.New(replica.Config{
 		Environment: l.member.Environment, Network: l.member.Network, Store: l.member.Store, Signer: l.member.Signer,
 		GetRoster: l.handheld.GetRoster, After: l.service.config.Loop.After, Acknowledge: l.acknowledgeInbox, GetPersonID: l.handheld.Phones.getPersonID,
-		GetPathDelay: l.member.Messages.GetFeedbackTimeout,
+		GetPathDelay: l.member.Messages.GetFeedbackTimeout, ReadInbox: l.readInbox,
 		Send: func(request message.Request, options replica.Options) {
 			request.Recipients = slices.DeleteFunc(slices.Clone(request.Recipients), func(id mesh.NodeID) bool { return !l.handheld.GetRoster().IsEnrolled(id) })
 			l.handheld.Outbox.appendPosted(postedMessage{request: request, options: options, done: func(SendResult) {}}) // the mayday stays open, and its sender sees that
@@ -67,6 +67,22 @@ func (l *MissionLog) replayInbox() {
 		}
 	}
 	l.isReplayed = true
+}
+
+// readInbox implements replica.Config.ReadInbox.
+func (l *MissionLog) readInbox(startCursor uint64, limit int, done func([]message.Delivery, error)) {
+	var deliveries []message.Delivery
+	var readErr error
+	entries := l.member.Messages.SelectInbox(startCursor, false)
+	l.service.config.Loop.Offload(func() {
+		for delivery, err := range entries {
+			if errors.Is(err, store.ErrUnreadable) {
+				readErr = err
+			} else if deliveries = append(deliveries, delivery); len(deliveries) == limit {
+				break
+			}
+		}
+	}, func() { done(deliveries, readErr) })
 }
 
 // acknowledgeInbox implements replica.Config.Acknowledge. The cursor stays before a delivery whose notice about an

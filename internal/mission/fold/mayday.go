@@ -98,7 +98,7 @@ func (f *folder) foldMaydays(topic []*event.Record) (incidents []*Incident) {
 	}
 	var groups ordered.Map[groupKey, []*event.Record]
 	var related ordered.Map[groupKey, []*event.Record] // regardless of cancellations
-	endedBy := map[message.ID]*event.Record{}
+	endedBy := event.MatchCancellations(topic)
 	returningID := f.findReturningPersonID(topic[0].GetMaydayAddress())
 	cancellations := slices.DeleteFunc(slices.Clone(topic), func(record *event.Record) bool { return record.Kind != event.KindCancellation })
 	for _, mayday := range topic {
@@ -108,9 +108,7 @@ func (f *folder) foldMaydays(topic []*event.Record) (incidents []*Incident) {
 				key.personID = returningID
 			}
 			related.Set(key, append(related.Get(key), mayday))
-			if index := slices.IndexFunc(cancellations, func(candidate *event.Record) bool { return candidate.Cancels(&mayday.Event) }); index >= 0 {
-				key.cancellation, endedBy[mayday.ID] = cancellations[index], cancellations[index]
-			}
+			key.cancellation = endedBy[mayday.ID]
 			groups.Set(key, append(groups.Get(key), mayday))
 		}
 	}

@@ -124,6 +124,10 @@ func (r *refold) addNeighbors(isFirst bool) error {
 	}
 	var searches []search
 	origin := r.viewpoint.Roster.Origin
+	isFinding := func(record *fold.Incident) bool { return record.Kind == fold.KindSurvivor }
+	if !slices.ContainsFunc(r.current, isFinding) && !slices.ContainsFunc(slices.Collect(maps.Values(r.previous)), isFinding) {
+		return nil
+	}
 	changed, removed := r.listChanges()
 	if isFirst {
 		changed = r.current

@@ -38,6 +38,8 @@ type entry struct {
 	answered     []string // the addresses on this handheld that its actions concern
 	isAssigned   bool     // its deciding action is open and has an assignee
 	changeNumber uint64   // the index's changeCount at its latest change
+	// record is set for an open mayday or assignment, so that no failing disk hides one.
+	record *fold.Incident
 }
 
 // tieBreak orders findings of equal rank. It is zero for another incident.
@@ -155,7 +157,9 @@ func newEntry(record *fold.Incident, view fold.Viewpoint) *entry {
 	if record.Marker != nil && record.Marker.CoTType == client.CoTTypeCasevac {
 		added.probability = 1
 	}
-	added.order = added.getOrder()
+	if added.order = added.getOrder(); added.isOpen() && (added.kind == fold.KindMayday || added.isAssigned) {
+		added.record = record
+	}
 	return added
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/geo"
+	"github.com/vuhara/swarmnet/internal/mission/event"
 	"github.com/vuhara/swarmnet/internal/mission/fold"
 	"github.com/vuhara/swarmnet/internal/service"
 )
@@ -342,14 +343,16 @@ func (l *Log) GetIncident(ctx context.Context, reader, id string) (*fold.Inciden
 func (l *Log) ListOwnMaydays(ctx context.Context) ([]*fold.Incident, error) {
 	ctx, cancel := context.WithTimeout(ctx, maxRefreshWait)
 	defer cancel()
-	if err := l.applyPending(ctx); err != nil {
+	self := l.handheld.GetContact().Address()
+	isOwn := func(record *event.Record) bool { return record.GetTopic() == event.GetMaydayTopic(self) }
+	if err := cmp.Or(l.applyPending(ctx), l.checkFolded(isOwn)); err != nil {
 		return nil, fmt.Errorf("the incident log is not current: %w", err)
 	}
 	inherited, err := l.listInheritedMaydays(ctx, "")
 	if err != nil {
 		return nil, err
 	}
-	return l.readEntries(ctx, append(inherited, l.listOpenMaydays(l.handheld.GetContact().Address())...))
+	return l.readEntries(ctx, append(inherited, l.listOpenMaydays(self)...))
 }
 
 func (l *Log) listOpenMaydays(address string) []*entry {

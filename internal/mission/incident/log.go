@@ -86,6 +86,7 @@ func AdaptHandheld(handheld *service.Handheld) Handheld {
 type changeQueue struct {
 	mutex        sync.Mutex
 	urgent, bulk []replica.Change
+	unapplied    []*event.Record // see replica.Change.IsUnapplied
 	// hasStoredChanges is set while the store may have changes that neither list has.
 	hasStoredChanges bool
 	hasReadStore     bool
@@ -113,6 +114,7 @@ type Log struct {
 	recent           ordered.Map[string, *fold.Incident] // the latest changes, written or not
 	status           replica.Status                      // at the start of the latest complete pass
 	hasBacklog       bool                                // of bulk changes
+	failed           failedChanges
 	isRebuilding     bool
 	err              error         // of the latest pass
 	revokedAssignees []string      // the names of those that have an open assignment and no replacement
@@ -140,6 +142,7 @@ func New(handheld Handheld, logger *slog.Logger) *Log {
 		ground: groundMap{shown: &coverage.Map{}, withdrawnJobs: jobSet{}, redrawRequests: make(chan struct{}, 1), redrawn: make(chan struct{}, 1)},
 		index:  newIndex(), unwritten: map[string]store.Operation{}, tracker: newPositionTracker(), assignments: assignmentTable{},
 		tasks:          taskTable{steps: map[string][]fold.TaskStep{}},
+		failed:         failedChanges{records: map[message.ID]*event.Record{}, provisional: map[string]*fold.Incident{}},
 		maydayOutlines: map[message.ID]fold.MaydayOutline{},
 	}
 }
@@ -160,6 +163,8 @@ func (l *Log) addChange(change replica.Change) {
 	switch {
 	case change.Key == replica.LossKey:
 		l.rebuilder.isRequested.Store(true)
+	case change.IsUnapplied:
+		q.unapplied = append(q.unapplied, change.Record)
 	case !change.IsBulk:
 		q.urgent = append(q.urgent, change)
 	case len(q.bulk) < maxQueuedCount:
@@ -177,7 +182,7 @@ func (l *Log) Run(ctx context.Context) {
 		return // the process is stopping
 	}
 	for err := l.loadRecords(ctx); err != nil; err = l.loadRecords(ctx) {
-		l.setError(ctx, err)
+		l.setError(ctx, errors.Join(err, l.showUnfoldedBeforeLoad(ctx)))
 		if !realtime.Sleep(ctx, retryDelay) {
 			return
 		}
@@ -214,8 +219,8 @@ func (l *Log) followChanges(ctx context.Context) {
 		case <-ctx.Done():
 		}
 		repairErr = cmp.Or(repairErr, l.advanceRebuild(ctx))
-		err := errors.Join(l.refoldTeamDependents(ctx), l.foldChanges(ctx))
-		l.setError(ctx, errors.Join(err, repairErr, maintenanceErr, l.writeErr))
+		teamErr, err := l.refoldTeamDependents(ctx), l.foldChanges(ctx)
+		l.setError(ctx, errors.Join(err, teamErr, l.failed.err, repairErr, maintenanceErr, l.writeErr))
 		if result != nil {
 			result <- err
 		}
@@ -259,43 +264,64 @@ func (l *Log) setError(ctx context.Context, err error) {
 	l.err, l.changed = err, make(chan struct{})
 }
 
-// foldChanges folds every event that the replica has been given before the call, the urgent ones first. It folds a
-// bounded number of bulk changes, and wakes the log for the rest.
+// foldChanges folds every event that the replica has been given before the call, the urgent ones first, unless a read fails
+// for it. It folds a bounded number of bulk changes, and wakes the log for the rest.
 func (l *Log) foldChanges(ctx context.Context) error {
 	status, err := l.handheld.AwaitEvents(ctx)
-	if err == nil {
-		err = l.readStoredChanges(ctx)
+	if err != nil {
+		return err
 	}
+	storeErr := l.readStoredChanges(ctx)
+	err = l.showUnfolded(ctx)
 	q := &l.changes
 	q.mutex.Lock()
-	dueCount := len(q.bulk) // later ones are no backlog, or a steady stream of findings would delay every query
+	// Later changes are no backlog, or a steady stream would delay every query.
+	dueUrgentCount, dueCount := len(q.urgent), len(q.bulk)
 	q.mutex.Unlock()
 	for foldedCount := 0; err == nil; {
 		q.mutex.Lock()
+		known := q.urgent
 		urgentCount := min(len(q.urgent), maxFoldedCount)
 		bulkCount := min(len(q.bulk), maxFoldedCount-urgentCount)
 		batch, hasMore := slices.Concat(q.urgent[:urgentCount], q.bulk[:bulkCount]), q.hasStoredChanges
 		q.mutex.Unlock()
-		if len(batch) == 0 || urgentCount == 0 && (dueCount <= 0 || foldedCount >= 4*maxFoldedCount) {
+		if len(batch) == 0 || dueUrgentCount <= 0 && (dueCount <= 0 || foldedCount >= 4*maxFoldedCount) {
 			l.mutex.Lock()
-			l.status, l.hasBacklog = status, hasMore && l.writeErr == nil || dueCount > 0 || l.rebuilder.isAwaited()
+			l.status, l.hasBacklog = status, hasMore && l.writeErr == nil && storeErr == nil && l.failed.err == nil || dueCount > 0 || l.rebuilder.isAwaited()
 			l.mutex.Unlock()
 			if l.hasBacklog || len(batch) > 0 {
 				l.wake()
 			}
 			break
 		}
-		if err = l.refoldChanges(ctx, batch); err == nil {
+		var folded map[message.ID]*event.Record
+		if folded, err = l.foldOrPostpone(ctx, batch); err == nil {
+			remaining := l.removeFolded(known[urgentCount:], folded)
 			q.mutex.Lock()
-			q.urgent, q.bulk, foldedCount = q.urgent[urgentCount:], q.bulk[bulkCount:], foldedCount+len(batch)
-			dueCount -= bulkCount
+			q.urgent, q.bulk, foldedCount = append(remaining, q.urgent[len(known):]...), q.bulk[bulkCount:], foldedCount+len(batch)
+			dueUrgentCount, dueCount = min(dueUrgentCount-urgentCount, len(remaining)), dueCount-bulkCount
 			q.mutex.Unlock()
 		}
 		if len(l.unwritten) >= maxUnwrittenCount && l.writeErr == nil {
 			l.writeChanges(ctx)
 		}
 	}
-	return err
+	return cmp.Or(err, l.showUnfolded(ctx), l.retryFailedChanges(ctx), storeErr)
+}
+
+// removeFolded returns changes without the maydays and cancellations that a later refold has read, so that the backlog of
+// one person costs one refold.
+func (l *Log) removeFolded(changes []replica.Change, folded map[message.ID]*event.Record) (remaining []replica.Change) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, change := range changes {
+		if record := folded[change.ID]; record != nil && (record.Kind == event.KindMayday || record.Kind == event.KindCancellation) {
+			l.finishChange(change)
+		} else {
+			remaining = append(remaining, change)
+		}
+	}
+	return remaining
 }
 
 // applyPending returns once the log has folded every urgent event that the handheld had at the call, and the others
@@ -334,6 +360,9 @@ func (l *Log) Refresh(ctx context.Context) error {
 	default:
 		l.mutex.RLock()
 		defer l.mutex.RUnlock()
+		if len(l.failed.provisional) > 0 { // Progress.Faults says that the others are missing
+			return nil
+		}
 		return errors.Join(ErrNotLoaded, l.err)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/mission/event"
 	"github.com/vuhara/swarmnet/internal/mission/fold"
 	"github.com/vuhara/swarmnet/internal/mission/roster"
+	"github.com/vuhara/swarmnet/internal/store"
 )
 
 // An overview holds this many of the latest urgent messages, and alerts as many ended maydays.
@@ -94,6 +95,9 @@ func (l *Log) GetOverview(ctx context.Context) (overview Overview, err error) {
 	overview.addPages(pages, self)
 	overview.AlarmProbability, overview.OmittedMessageCount = fold.AlarmProbability, max(0, len(messages)-maxPinnedMessages)
 	overview.Pinned, err = l.readEntries(ctx, append(maydays, selectFirst(messages, maxPinnedMessages, compareByChange)...))
+	if errors.Is(err, store.ErrUnreadable) { // the open maydays are in memory
+		overview.OmittedMessageCount, err = len(maydays)+len(messages)-len(overview.Pinned), nil
+	}
 	for index, record := range overview.Pinned {
 		overview.Pinned[index] = restrictToReader(record, "")
 	}
@@ -166,7 +170,11 @@ func (l *Log) GetAlerts(ctx context.Context, person roster.Contact, after uint64
 			}
 		}
 	}
-	return alerts, errors.Join(maydayErr, answerErr)
+	err := errors.Join(maydayErr, answerErr)
+	if errors.Is(err, store.ErrUnreadable) { // the open maydays and assignments are in memory
+		alerts.Faults, err = append(alerts.Faults, "Some ended maydays or answers are not shown: "+cmp.Or(maydayErr, answerErr).Error()), nil
+	}
+	return alerts, err
 }
 
 // newAddressMatcher returns a function that reports whether an address names person, its team, or that person on a handheld

@@ -285,9 +285,12 @@ type changedPage struct {
 // pageSet holds changed pages by their numbers.
 type pageSet map[uint64]*changedPage
 
-// readAffectedPages returns the pages of the entries stale, and the newest page if it has room.
-func (r *refold) readAffectedPages(stale []*entry) (pageSet, error) {
-	numbers := []uint64{(r.index.changeCount + 1) / pageEntryCount}
+// readAffectedPages returns the pages of the entries stale, and with addsEntries the newest page if it has room.
+func (r *refold) readAffectedPages(stale []*entry, addsEntries bool) (pageSet, error) {
+	var numbers []uint64
+	if addsEntries {
+		numbers = append(numbers, (r.index.changeCount+1)/pageEntryCount)
+	}
 	for _, previous := range stale {
 		if r.index.byID[previous.id] == nil {
 			numbers = appendDistinct(numbers, previous.revision/pageEntryCount)

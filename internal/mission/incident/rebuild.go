@@ -306,7 +306,7 @@ func (l *Log) verifyFindings(ctx context.Context, chunk []service.Record) error 
 			unlocated = append(unlocated, record)
 		}
 	}
-	pages, err := r.readAffectedPages(duplicates)
+	pages, err := r.readAffectedPages(duplicates, unlisted != nil)
 	if err != nil {
 		return err
 	}

@@ -29,11 +29,12 @@ type refold struct {
 	isResolved  map[string]bool
 	previous    map[string]*fold.Incident // by ID
 	// damaged holds the entries of the incidents whose records are lost.
-	damaged []*entry
-	lost    []fold.MaydayOutline // of the maydays whose events are damaged
-	cells   map[string][]cellEntry
-	current []*fold.Incident
-	reports map[string]service.PositionReport // nil until it is needed
+	damaged       []*entry
+	lost          []fold.MaydayOutline // of the maydays whose events are damaged
+	cells         map[string][]cellEntry
+	current       []*fold.Incident
+	isProvisional bool                              // see showUnfolded
+	reports       map[string]service.PositionReport // nil until it is needed
 }
 
 func (l *Log) refreshViewpoint() {
@@ -60,20 +61,27 @@ func (l *Log) beginRefold(ctx context.Context) *refold {
 	}
 }
 
-func (l *Log) refoldChanges(ctx context.Context, changes []replica.Change) error {
+func (l *Log) refoldChanges(ctx context.Context, changes []replica.Change) (folded map[message.ID]*event.Record, _ error) {
 	r := l.beginRefold(ctx)
 	for _, change := range changes {
 		r.request(change.ID)
 	}
 	if err := r.run(); err != nil {
-		return err
+		return nil, err
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, change := range changes {
+		l.finishChange(change)
+	}
+	return r.events, nil
+}
+
+// finishChange needs the mutex.
+func (l *Log) finishChange(change replica.Change) {
+	if delete(l.failed.records, change.ID); change.Key != "" {
 		l.delete(change.Key)
 	}
-	return nil
 }
 
 // refoldTeamDependents runs after the start and after each move to another team, which may change the readers of stored roots.
@@ -257,7 +265,7 @@ func (r *refold) commit() error {
 		}
 	}
 	stale = append(stale, r.damaged...)
-	pages, err := r.readAffectedPages(stale)
+	pages, err := r.readAffectedPages(stale, slices.ContainsFunc(changed, func(record *fold.Incident) bool { return record.Kind == fold.KindSurvivor }))
 	if err != nil {
 		return err
 	}
@@ -282,6 +290,7 @@ func (r *refold) commit() error {
 			r.index.addKeys(resident)
 		}
 	}
+	r.recordProvisional(changed, removed)
 	r.storeCells(changed, removed)
 	r.storePages(pages)
 	r.storeGround(ground)

@@ -117,7 +117,7 @@ func (l *Log) Respond(ctx context.Context, request ResponseRequest, idempotencyK
 	if err := l.awaitSentResponses(ctx); err != nil {
 		return nil, err
 	}
-	record, err := l.GetIncident(ctx, "", request.Incident)
+	record, err := l.getFoldedIncident(ctx, request.Incident)
 	if err != nil {
 		return nil, err
 	}
@@ -167,7 +167,16 @@ func (l *Log) getCurrentIncident(ctx context.Context, id string) (*fold.Incident
 	if err != nil {
 		return nil, err
 	}
-	return l.GetIncident(ctx, "", id)
+	return l.getFoldedIncident(ctx, id)
+}
+
+// getFoldedIncident fails if a failed read keeps an action out of the incident.
+func (l *Log) getFoldedIncident(ctx context.Context, id string) (*fold.Incident, error) {
+	record, err := l.GetIncident(ctx, "", id)
+	if err == nil {
+		err = l.checkActionsFolded(record)
+	}
+	return record, err
 }
 
 // getLastSequence returns the highest sequence number of the actions.

@@ -126,7 +126,10 @@ func (l *Log) readIncidents(ctx context.Context, ids []string) ([]*fold.Incident
 	var indexes []int
 	l.mutex.RLock()
 	for index, id := range ids {
-		if records[index] = l.recent.Get(id); records[index] == nil {
+		if records[index] = l.recent.Get(id); records[index] == nil && l.index.byID[id] != nil {
+			records[index] = l.index.byID[id].record
+		}
+		if records[index] == nil {
 			keys, indexes = append(keys, l.index.getRecordKey(id)), append(indexes, index)
 		}
 	}
@@ -194,6 +197,9 @@ func (l *Log) loadRecords(ctx context.Context) error {
 	if err == nil {
 		err = l.loadOutlines(ctx)
 	}
+	if err != nil {
+		return err
+	}
 	for _, page := range l.index.outlines { // format 5 has no ShownCursor, and the summary may be damaged
 		for _, group := range page.groups {
 			loaded.ShownCursor = max(loaded.ShownCursor, group.likelyCursor)
@@ -207,9 +213,7 @@ func (l *Log) loadRecords(ctx context.Context) error {
 	if damagedIDs != nil || hasIncidents && (!hasSummary || loaded.Format == 0) {
 		l.requestRebuild()
 	}
-	if err == nil {
-		err = l.readStoredChanges(ctx) // one may report a loss
-	}
+	err = l.readStoredChanges(ctx) // one may report a loss
 	l.mutex.Lock()
 	if l.rebuilder.isRequested.Load() {
 		l.index.changeCount += revisionGap
@@ -228,6 +232,11 @@ func (l *Log) loadRecords(ctx context.Context) error {
 	if err == nil {
 		err = l.loadTaskSteps(ctx)
 	}
+	for _, id := range slices.Sorted(maps.Keys(l.failed.provisional)) {
+		if err == nil { // a stored incident may have its roots
+			_, err = l.foldOrPostpone(ctx, []replica.Change{{ID: event.ParseIDs(id)[0]}})
+		}
+	}
 	if err == nil && !hasSummary {
 		err = l.importRecords(ctx)
 	}
@@ -241,7 +250,7 @@ func (l *Log) loadRecords(ctx context.Context) error {
 func (l *Log) readStoredChanges(ctx context.Context) error {
 	q := &l.changes
 	q.mutex.Lock()
-	isDue := q.hasStoredChanges && (len(q.bulk) == 0 || !q.hasReadStore)
+	isDue := q.hasStoredChanges && (len(q.bulk) == 0 && len(l.failed.changes) < maxUnfoldedCount/2 || !q.hasReadStore)
 	q.hasStoredChanges = q.hasStoredChanges && !isDue
 	q.mutex.Unlock()
 	if !isDue {

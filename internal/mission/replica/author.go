@@ -180,11 +180,12 @@ func (r *Replica) prepareMayday(t *transaction, e *event.Event, request *message
 	}
 	earlierIDs := slices.DeleteFunc(knownIDs, func(id message.ID) bool { return id.Sender.ID != r.self || t.getEvent(id) != nil })
 	var endedIDs []message.ID
+	endedBy := event.MatchCancellations(records)
 	for _, record := range records {
 		switch {
 		case record.Kind == event.KindPosition && e.Kind == event.KindCancellation:
 			e.PositionID = cmp.Or(e.PositionID, record.ID)
-		case record.Kind == event.KindMayday && !slices.ContainsFunc(records, func(other *event.Record) bool { return other.Cancels(&record.Event) }):
+		case record.Kind == event.KindMayday && endedBy[record.ID] == nil:
 			earlierIDs = append(earlierIDs, record.ID)
 		case record.Kind == event.KindMayday && e.Kind == event.KindCancellation:
 			endedIDs = append(endedIDs, record.ID)
@@ -235,8 +236,8 @@ func listAttachments(t *transaction, ids []message.ID) (attached []*storedEvent)
 			continue
 		}
 		roots = append(roots, root)
-		for _, status := range t.listLinked(root.GetTopic()) {
-			if concerns(status, root) && !slices.Contains(attached, status) {
+		for _, status := range t.listTopicStatuses(&root.Event) {
+			if !slices.Contains(attached, status) {
 				attached = append(attached, status)
 			}
 		}
@@ -272,7 +273,7 @@ func (r *Replica) signEvent(e event.Event, request message.Request, options Opti
 // HandleSent takes each status of this handheld's messages.
 func (r *Replica) HandleSent(status message.Status) {
 	record := r.author.pending.Get(status.ID)
-	if record == nil || status.State == message.Pending || slices.ContainsFunc(r.queue, func(step input) bool { return step.record == record }) {
+	if record == nil || status.State == message.Pending || r.queue.hasRecord(record) {
 		return
 	}
 	if _, err := r.config.Store.Get(getOwnKey(status.ID)); err == nil {

@@ -136,7 +136,7 @@ func (r *Replica) endCatchUp(isComplete bool) {
 	c := &r.catchUp
 	isFirst := isComplete && !c.isCaughtUp
 	c.isCaughtUp = c.isCaughtUp || isComplete
-	if !isFirst && !c.IsActive && (c.hasBegun || len(r.queue) == 0) { // a queued event may begin one
+	if !isFirst && !c.IsActive && (c.hasBegun || r.queue.countBacklog() == 0) { // a queued event may begin one
 		return
 	}
 	r.enqueue(input{

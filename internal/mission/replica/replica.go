@@ -52,6 +52,8 @@ type Config struct {
 	After func(delay time.Duration, function func())
 	// Acknowledge is called once the events of the inbox's entries up to cursor are on disk. If it reports false, it is called again.
 	Acknowledge func(cursor uint64) bool
+	// ReadInbox calls done later with up to limit entries from startCursor on. A damaged one has only its cursor.
+	ReadInbox func(startCursor uint64, limit int, done func([]message.Delivery, error))
 	// Send passes request through Prepare, and sends it.
 	Send func(request message.Request, options Options)
 	// GetPersonID returns the event.Event.PersonID with which phone was last paired.
@@ -64,16 +66,21 @@ type Config struct {
 type Change struct {
 	// Key is that of an empty record under ChangePrefix. The subscriber deletes it after Flush, in the write that stores
 	// the change's effect. A restart thus skips no change. The keys of the bulk changes follow all others.
+	// It is empty for a change that a restart need not repeat.
 	Key    string
 	ID     message.ID
 	IsBulk bool
+	// Record is nil for a bulk event, and for a change of an earlier run. It must not be modified.
+	Record *event.Record
+	// IsUnapplied is set if the replica lacks Record because a read has failed. A further change follows once it has it.
+	IsUnapplied bool
 }
 
 // ParseChange returns the change that has key.
 func ParseChange(key string) Change {
 	fields := strings.Split(key, "/")
 	id, _ := message.ParseID(fields[len(fields)-1]) // an invalid ID names no event
-	return Change{key, id, strings.HasPrefix(key, ChangePrefix+"true")}
+	return Change{Key: key, ID: id, IsBulk: strings.HasPrefix(key, ChangePrefix+"true")}
 }
 
 // Status is a snapshot of a replica.
@@ -88,43 +95,25 @@ type Status struct {
 	CatchUp          CatchUp
 }
 
-// AwaitStatus calls done once the subscriber has been told of every event that the replica has been given, or a read fails.
+// AwaitStatus calls done once the subscriber has been told of every event that the replica has been given, apart from
+// those that wait for a failed read or behind the backlog of their own history.
 func (r *Replica) AwaitStatus(done func(Status, error)) {
-	isDone := false
+	q := &r.queue
 	finish := func() {
-		if isDone {
-			return
-		}
-		isDone = true
-		status := Status{InboxCursor: r.receivedCursor, LostCount: r.scrub.lostCount, Err: r.writeErr, ExcessBytes: r.getExcessBytes(), IsFull: r.isFull(), IsReportingAll: r.scrub.reportsAll}
-		if status.CatchUp = r.GetCatchUp(); len(r.queue) > 0 {
-			status.InboxCursor = r.queue[0].priorCursor
+		status := Status{
+			InboxCursor: q.costly.limitCursor(q.fresh.limitCursor(r.receivedCursor)), LostCount: r.scrub.lostCount, Err: cmp.Or(q.readErr, r.writeErr),
+			ExcessBytes: r.getExcessBytes(), IsFull: r.isFull(), IsReportingAll: r.scrub.reportsAll, CatchUp: r.GetCatchUp(),
 		}
 		for _, pending := range r.author.pending.All() {
-			status.HasPendingAction = status.HasPendingAction || pending.Kind == event.KindAction
+			status.HasPendingAction = status.HasPendingAction || pending.Kind == event.KindAction && !q.failed.hasRecord(pending)
 		}
-		done(status, r.readErr)
+		done(status, nil)
 	}
-	if len(r.queue) == 0 || r.readErr != nil {
+	if len(q.fresh.steps) == 0 {
 		finish()
 	} else {
-		r.enqueue(input{done: finish, onError: finish})
+		r.enqueue(input{done: finish, isIndependent: true})
 	}
-}
-
-// input is a step of the queue: an event, a step of a scrub, or a callback for the end of all earlier steps.
-type input struct {
-	record *event.Record
-	// audience is the set through which peer has sent record, or nil.
-	audience   *audience
-	peer       mesh.NodeID
-	isOwn      bool
-	isImported bool
-	// priorCursor is that of the last inbox entry before the step.
-	priorCursor uint64
-	apply       func(*transaction)
-	done        func()
-	onError     func() // is called whenever a read delays the step
 }
 
 // Replica is the mission log of one handheld.
@@ -135,9 +124,8 @@ type Replica struct {
 	config Config
 	self   mesh.NodeID
 
-	queue     []input
-	isReading bool
-	readErr   error
+	queue   inputQueue
+	headers map[message.ID]*event.Event // see listHeaders
 
 	unwritten, writing ordered.Map[string, store.Operation]
 	flushCallbacks     []func(error)
@@ -164,7 +152,8 @@ type Replica struct {
 
 // New recovers the replica from config.Store, and registers it with config.Network.
 func New(config Config) *Replica {
-	r := &Replica{config: config, self: config.Environment.Self.ID}
+	r := &Replica{config: config, self: config.Environment.Self.ID, headers: map[message.ID]*event.Event{}}
+	r.queue.costlyHistories = map[string]bool{}
 	r.sets = newSetTable(config.Store)
 	r.recoverCatchUp()
 	r.recoverIntents()
@@ -204,7 +193,7 @@ func (r *Replica) Receive(delivery message.Delivery) {
 		record.ReceivedAt, record.InboxCursor = delivery.ReceivedAt.UTC(), delivery.Cursor
 		r.enqueue(input{record: record})
 	}
-	r.receivedCursor = delivery.Cursor
+	r.receivedCursor = max(r.receivedCursor, delivery.Cursor)
 	r.RaiseCursor(delivery.Cursor)
 	r.scheduleWrite(writeDelay)
 }
@@ -256,13 +245,19 @@ func (r *Replica) isTrusted(e *event.Event) bool {
 // Import attests events that an earlier release has stored in another form, and calls done once they are in memory.
 // The records have no signature yet.
 func (r *Replica) Import(records []*event.Record, done func()) {
+	remainingCount := len(records) + 1
+	finish := func() {
+		if remainingCount--; remainingCount == 0 {
+			done()
+		}
+	}
 	for _, unsigned := range records {
 		unsigned.Witness = r.self
 		record := event.Sign(unsigned.Event, unsigned.Body, r.config.Signer)
 		record.ReceivedAt, record.RepeatedAt, record.Cursor, record.Origin, record.IsAddressed = unsigned.ReceivedAt, unsigned.RepeatedAt, unsigned.Cursor, unsigned.Origin, true
-		r.enqueue(input{record: record, isImported: true})
+		r.enqueue(input{record: record, isImported: true, done: finish})
 	}
-	r.enqueue(input{done: done})
+	r.enqueue(input{done: finish})
 }
 
 // Subscribe calls onChange with each change that is not yet in the store under ChangePrefix, and with every later one.
@@ -275,54 +270,18 @@ func (r *Replica) Subscribe(onChange func(Change)) {
 	r.scheduleWrite(writeDelay)
 }
 
-func (r *Replica) enqueue(step input) {
-	step.priorCursor = r.receivedCursor
-	if r.queue = append(r.queue, step); !r.isReading {
-		r.isReading = true
-		r.config.After(0, r.applyQueue)
+func (r *Replica) reportChange(change Change) {
+	if r.onChange != nil {
+		r.onChange(change)
+	} else {
+		r.unwrittenChanges = append(r.unwrittenChanges, change)
 	}
-}
-
-// applyQueue applies the first steps in one transaction, whose reads happen outside the event loop.
-func (r *Replica) applyQueue() {
-	var t *transaction
-	steps := r.queue[:min(len(r.queue), maxBatchCount)]
-	r.config.Store.Prefetch(func() {
-		t = r.beginTransaction()
-		for index := range steps {
-			if steps[index].record != nil {
-				t.addEvent(&steps[index])
-			} else if steps[index].apply != nil {
-				steps[index].apply(t)
-			}
-		}
-	}, func() {
-		if r.readErr = t.err; t.err != nil {
-			for _, step := range r.queue {
-				if step.onError != nil {
-					step.onError()
-				}
-			}
-			r.config.After(retryDelay, r.applyQueue)
-			return
-		}
-		r.queue = r.queue[len(steps):]
-		r.commit(t)
-		for _, step := range steps {
-			if step.done != nil {
-				step.done()
-			}
-		}
-		if r.isReading = len(r.queue) > 0; r.isReading {
-			r.config.After(0, r.applyQueue)
-		} else {
-			r.queue = nil
-		}
-	})
 }
 
 func (r *Replica) commit(t *transaction) {
 	r.lastCursor = t.lastCursor
+	r.forgetHeaders(t)
+	t.putLinks()
 	r.commitRetention(t)
 	for key, operation := range t.writes.All() { // changed may add an event again that this deletes
 		r.unwritten.Set(key, operation)
@@ -336,13 +295,12 @@ func (r *Replica) commit(t *transaction) {
 	for _, step := range t.news {
 		r.changeCount++
 		change := Change{ID: step.record.ID, IsBulk: step.record.Has(event.Bulk) && !step.isOwn}
+		if stored := t.events[change.ID]; stored != nil && !stored.Has(event.Bulk) {
+			change.Record = stored.Record
+		}
 		change.Key = fmt.Sprintf("%s%t/%x/%08x/%s", ChangePrefix, change.IsBulk, uint64(r.config.Environment.Self.Incarnation), r.changeCount, change.ID)
 		r.unwritten.Set(change.Key, store.Operation{Key: change.Key, Value: []byte{}, Archive: true})
-		if r.onChange != nil {
-			r.onChange(change)
-		} else {
-			r.unwrittenChanges = append(r.unwrittenChanges, change)
-		}
+		r.reportChange(change)
 		r.config.Environment.Counters["mission_events"]++
 		r.detectLostEvent(step)
 		r.scheduleFollowUp(step, t)
@@ -381,10 +339,7 @@ func (r *Replica) writeChanges() {
 	if r.writing.Len() > 0 {
 		return
 	}
-	cursor, callbacks, changeCount := r.receivedCursor, r.flushCallbacks, len(r.unwrittenChanges)
-	if len(r.queue) > 0 {
-		cursor = r.queue[0].priorCursor
-	}
+	cursor, callbacks, changeCount := r.getAppliedCursor(), r.flushCallbacks, len(r.unwrittenChanges)
 	r.writing, r.unwritten, r.flushCallbacks = r.unwritten, ordered.Map[string, store.Operation]{}, nil
 	lastCursor, sizeBytes := r.lastCursor, r.retention.sizeBytes
 	finish := func(err error) {
@@ -393,7 +348,7 @@ func (r *Replica) writeChanges() {
 			r.recordWrite(lastCursor, sizeBytes)
 			r.unwrittenChanges = r.unwrittenChanges[min(changeCount, len(r.unwrittenChanges)):]
 		}
-		if err == nil && cursor != r.acknowledgedCursor && r.config.Acknowledge(cursor) {
+		if err == nil && cursor > r.acknowledgedCursor && r.config.Acknowledge(cursor) {
 			r.acknowledgedCursor = cursor
 		}
 		for _, done := range callbacks {

@@ -127,7 +127,7 @@ func (r *Replica) Evict(ended EndedIncident, done func(freedBytes int64, err err
 	}, done: func() {
 		r.scheduleSweep()
 		done(freedBytes, nil)
-	}})
+	}, onError: func(err error) { done(0, err) }, isIndependent: true})
 }
 
 func (t *transaction) evictIncident(ended EndedIncident) {
@@ -157,7 +157,7 @@ func (t *transaction) isUnused(stored *storedEvent) bool {
 	case !stored.IsDecision() && stored.Kind != event.KindWithdrawal:
 		return false
 	}
-	return !slices.ContainsFunc(t.listLinked(stored.GetTopic()), func(root *storedEvent) bool { return concerns(stored, root) }) &&
+	return !slices.ContainsFunc(t.listLinked(stored.GetTopic()), func(root *storedEvent) bool { return concerns(&stored.Event, &root.Event) }) &&
 		!slices.ContainsFunc(stored.Names, func(id message.ID) bool {
 			root := t.getEventOrTombstone(id)
 			return root != nil && !root.isTombstone() || root == nil && t.hasAssignment(id) // see fold.KindReference

@@ -188,7 +188,7 @@ func (r *Replica) advanceSession(current *session) {
 			r.confirmEvents(current)
 			r.endSession(current)
 		}
-	case r.getNow() < current.nextSendAt || len(r.queue) > maxQueuedCount:
+	case r.getNow() < current.nextSendAt || r.queue.countBacklog() > maxQueuedCount:
 	case current.attemptCount == maxExchangeCount:
 		current.fail()
 	default:
@@ -315,7 +315,7 @@ func (r *Replica) handleExchange(peer mesh.NodeID, reader *wire.Reader) {
 		requested[index].id = readSetID(reader)
 		requested[index].item, _ = setsync.ParseKey(reader.Text()) // an invalid item names no event
 	}
-	if reader.Err() != nil || reader.More() && len(r.queue) > maxQueuedCount {
+	if reader.Err() != nil || reader.More() && r.queue.countBacklog() > maxQueuedCount {
 		return
 	}
 	r.takeEvents(peer, reader)

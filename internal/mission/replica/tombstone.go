@@ -83,7 +83,8 @@ func (t *transaction) recallRelated(added *event.Event) {
 	var rootIDs []message.ID
 	if !added.Has(event.Status) {
 		rootIDs = []message.ID{added.ID}
-		t.deleteTombstones(t.listLinkedIDs(added.GetTopic())...)
+		linkedIDs := t.listLinkedIDs(added.GetTopic())
+		t.deleteTombstones(slices.DeleteFunc(linkedIDs, func(id message.ID) bool { return t.replica.headers[id] != nil && !t.changed.Has(id) })...)
 	} else if added.IsDecision() && added.Status != client.ResponseClosed {
 		rootIDs = slices.DeleteFunc(slices.Clone(added.Names), func(id message.ID) bool { return !t.getEventOrTombstone(id).isTombstone() })
 	}

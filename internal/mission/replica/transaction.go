@@ -107,17 +107,19 @@ type link struct {
 
 // transaction reads the replica and collects changes, which Replica.commit applies. It can be discarded.
 type transaction struct {
-	replica    *Replica
-	events     map[message.ID]*storedEvent // nil for an absent one
-	links      map[string][]link
-	changed    ordered.Map[message.ID, *storedEvent]
-	writes     ordered.Map[string, store.Operation]
-	audiences  []audience // that the replica does not know yet
-	news       []*input
-	ownIDs     []message.ID
-	lastCursor uint64
-	hasDamage  bool
-	err        error
+	replica      *Replica
+	events       map[message.ID]*storedEvent // nil for an absent one
+	links        map[string][]link
+	changedLinks ordered.Map[string, bool]
+	changed      ordered.Map[message.ID, *storedEvent]
+	writes       ordered.Map[string, store.Operation]
+	audiences    []audience // that the replica does not know yet
+	news         []*input
+	ownIDs       []message.ID
+	lastCursor   uint64
+	visitCount   int // of links; see maxVisitCount
+	hasDamage    bool
+	err          error
 
 	addedBytes        int64 // to retention.sizeBytes
 	deferredCount     uint64
@@ -189,6 +191,7 @@ func (t *transaction) listLinkedIDs(name string) (ids []message.ID) {
 
 // listLinked returns the events of a topic, or the status events that name a root.
 func (t *transaction) listLinked(name string) (linked []*storedEvent) {
+	t.visitCount += len(t.getLinks(name))
 	for _, entry := range t.getLinks(name) {
 		if stored := t.getEvent(entry.id); stored != nil {
 			linked = append(linked, stored)
@@ -208,7 +211,8 @@ func (t *transaction) addLink(name string, e *event.Event) bool {
 		}
 		added.register = digest.Sum64() | 1
 	}
-	links := slices.Clone(t.getLinks(name))
+	links := t.getLinks(name)
+	t.visitCount += len(links)
 	switch index := slices.IndexFunc(links, func(other link) bool {
 		return other.id == e.ID || added.register != 0 && other.register == added.register
 	}); {
@@ -221,13 +225,27 @@ func (t *transaction) addLink(name string, e *event.Event) bool {
 	default:
 		return false
 	}
-	var buffer wire.Buffer
-	for _, entry := range links {
-		buffer = event.AppendID(buffer, entry.id).Uint(entry.clock).Uint(entry.register)
-	}
 	t.links[name] = links
-	t.put(linkPrefix+name, buffer)
+	t.changedLinks.Set(name, true)
 	return true
+}
+
+// putLinks encodes each list that addLink has changed.
+func (t *transaction) putLinks() {
+	for name := range t.changedLinks.All() {
+		var buffer wire.Buffer
+		for _, entry := range t.links[name] {
+			buffer = event.AppendID(buffer, entry.id).Uint(entry.clock).Uint(entry.register)
+		}
+		t.put(linkPrefix+name, buffer)
+	}
+}
+
+// isAcceptable reports whether the author of added may send it, and whether it is complete.
+func (r *Replica) isAcceptable(added *event.Record) bool {
+	isByPost := r.config.GetRoster().GetContact(added.GetAuthor()).IsCommandPost && added.Phone == ""
+	isForeign := added.Kind == event.KindCancellation && added.Key != "" && !r.config.GetRoster().IsPredecessor(event.ParseScope(added.Key).Handheld, added.GetAuthor())
+	return (isByPost || !added.IsDecision()) && !isForeign && (added.Body != nil || added.Has(event.Status))
 }
 
 // issueCursor returns the next event.Record.Cursor. Deliveries, repairs and own events share this one counter.
@@ -243,9 +261,7 @@ func (t *transaction) addEvent(step *input) {
 		t.ownIDs = append(t.ownIDs, added.ID)
 		t.writes.Set(getOwnKey(added.ID), store.Operation{Key: getOwnKey(added.ID), Delete: true})
 	}
-	isByPost := r.config.GetRoster().GetContact(added.GetAuthor()).IsCommandPost && added.Phone == ""
-	isForeign := added.Kind == event.KindCancellation && added.Key != "" && !r.config.GetRoster().IsPredecessor(event.ParseScope(added.Key).Handheld, added.GetAuthor())
-	if added.IsDecision() && !isByPost || isForeign || added.Body == nil && !added.Has(event.Status) {
+	if !r.isAcceptable(&added) {
 		return
 	}
 	stored, isNew := t.getEventOrTombstone(added.ID), true
@@ -293,7 +309,7 @@ func (t *transaction) addEvent(step *input) {
 	if via := step.audience; via != nil && (via.isStatus && stored.Has(event.Status) || !via.isStatus && added.Body != nil && stored.Body != nil && (stored.Witness != 0 || stored.isInSet(*via))) {
 		t.writeItem(stored, *via)
 		if stored.Witness != 0 && !stored.Has(event.Status) { // via may be the set of an assignment that has ended
-			t.indexRoot(stored)
+			t.indexRoot(stored, nil)
 		}
 	}
 }
@@ -312,18 +328,26 @@ func (t *transaction) indexEvent(stored *storedEvent) (isChanged bool) {
 		t.addItem(stored, own)
 	}
 	if !stored.Has(event.Status) {
-		t.indexRoot(stored)
+		t.indexRoot(stored, nil)
 		return isChanged
 	}
 	t.addItem(stored, own.toStatus(&stored.Event))
-	roots := slices.DeleteFunc(t.listLinked(stored.GetTopic()), func(root *storedEvent) bool { return !concerns(stored, root) })
-	for _, id := range stored.ListSubjects() {
-		if root := t.getEvent(id); root != nil && !root.Has(event.Status) {
-			roots = append(roots, root)
+	rootIDs := slices.Clone(stored.ListSubjects())
+	var previous *event.Event
+	for _, root := range t.listHeaders(stored.GetTopic()) {
+		switch {
+		case !concerns(&stored.Event, root):
+		case len(t.getLinks(root.ID.String())) > 0: // it may have assignees
+			rootIDs = append(rootIDs, root.ID)
+		case previous == nil || !slices.Equal(previous.Scopes, root.Scopes):
+			previous = root
+			t.addStatusItem(stored, newAudience(root, root.Scopes))
 		}
 	}
-	for _, root := range roots {
-		t.indexRoot(root)
+	for _, id := range rootIDs {
+		if root := t.getEvent(id); root != nil && !root.Has(event.Status) {
+			t.indexRoot(root, stored)
+		}
 	}
 	return isChanged
 }
@@ -332,18 +356,19 @@ func (t *transaction) indexEvent(stored *storedEvent) (isChanged bool) {
 func getPositionLink(id message.ID) string { return "at/" + id.String() }
 
 // concerns takes two events of one topic.
-func concerns(status, root *storedEvent) bool {
-	return status.Has(event.Status) && !root.Has(event.Status) && (status.Kind != event.KindCancellation || status.Cancels(&root.Event))
+func concerns(status, root *event.Event) bool {
+	return status.Has(event.Status) && !root.Has(event.Status) && (status.Kind != event.KindCancellation || status.Cancels(root))
 }
 
 // indexRoot upholds two invariants. Whoever may hold root, or was ever assigned to it, may have its status events.
 // Its body goes beyond its scopes only to its present assignee.
-func (t *transaction) indexRoot(root *storedEvent) {
-	statuses := append(t.listLinked(root.ID.String()), slices.DeleteFunc(t.listLinked(root.GetTopic()), func(status *storedEvent) bool { return !concerns(status, root) })...)
+// Unless added is nil, they hold for all status events but that one.
+func (t *transaction) indexRoot(root, added *storedEvent) {
+	statuses := t.listLinked(root.ID.String())
 	own := newAudience(&root.Event, root.Scopes)
 	var winner *event.Record
 	grants := map[string]audience{}
-	var assignees []string
+	var addresses, assignees []string
 	for _, status := range statuses {
 		if !status.IsDecision() {
 			continue
@@ -355,13 +380,18 @@ func (t *transaction) indexRoot(root *storedEvent) {
 			root.teamChangeCount = status.TeamChangeCount
 			t.changed.Set(root.ID, root)
 		}
-		if address := status.AssigneeAddress; address != "" && !slices.Contains(assignees, address) {
+		if address := status.AssigneeAddress; address != "" && !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
 			if grant, isNeeded := own.grantTo(event.ParseScope(address)); isNeeded {
 				grants[address], assignees = grant, append(assignees, address)
 			}
 		}
 	}
-	for _, status := range statuses {
+	unindexed := []*storedEvent{added}
+	if added == nil || added.AssigneeAddress != "" && !slices.ContainsFunc(statuses, func(other *storedEvent) bool { return other != added && other.AssigneeAddress == added.AssigneeAddress }) {
+		unindexed = slices.Concat(statuses, t.listTopicStatuses(&root.Event))
+	}
+	for _, status := range unindexed {
 		if status.Kind != event.KindUpdate || !event.IncludesPosts(own.scopes) { // only those who serve an assignee need its updates
 			t.addStatusItem(status, own)
 		}
@@ -423,6 +453,7 @@ func (t *transaction) removeItem(stored *storedEvent, members audience) {
 func (t *transaction) listRelated(ids []message.ID) (related []*event.Record) {
 	pending, seedCount := slices.Clone(ids), len(ids)
 	isVisited, isListed := map[message.ID]bool{}, map[string]bool{}
+	byOriginal := map[string]map[message.ID][]message.ID{} // by topic
 	follow := func(name string) {
 		if !isListed[name] {
 			isListed[name], pending = true, append(pending, t.listLinkedIDs(name)...)
@@ -440,7 +471,17 @@ func (t *transaction) listRelated(ids []message.ID) (related []*event.Record) {
 			continue
 		}
 		related = append(related, stored.Record)
-		follow(stored.GetTopic())
+		switch {
+		case stored.Kind == event.KindSighting: // the other sightings of its job, which a program may give to all, are folded apart
+			topic := stored.GetTopic()
+			if byOriginal[topic] == nil {
+				byOriginal[topic] = t.groupByOriginal(topic)
+				pending = append(pending, byOriginal[topic][message.ID{}]...)
+			}
+			pending = append(append(pending, stored.Names...), byOriginal[topic][id]...)
+		case stored.Kind != event.KindWithdrawal || index < seedCount:
+			follow(stored.GetTopic())
+		}
 		switch {
 		case stored.isTombstone(): // shows the subscriber that the root is evicted, and not damaged
 		case stored.Has(event.Status):

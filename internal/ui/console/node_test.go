@@ -52,6 +52,9 @@ func (p *commandPost) startProcess() {
 		Environment: started.environment, Network: started, Store: started, Signer: started, GetRoster: p.GetRoster, After: started.after,
 		Acknowledge: func(cursor uint64) bool { p.acknowledged = cursor; return true },
 		GetPersonID: p.getPersonID, GetPathDelay: func() time.Duration { return 0 },
+		ReadInbox: func(startCursor uint64, limit int, done func([]message.Delivery, error)) {
+			started.after(0, func() { done(p.inbox[startCursor-1:min(len(p.inbox), int(startCursor)-1+limit)], nil) })
+		},
 		Send: func(request message.Request, options replica.Options) { _, _ = p.send(request, options) },
 	})
 	started.replica.RaiseCursor(uint64(len(p.inbox)))
