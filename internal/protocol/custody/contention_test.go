@@ -114,3 +114,28 @@ func TestCongestionDefersNoRepairAndNoThirdCopyForAnAbsentDestination(t *testing
 	holders[1].Crash()
 	s.waitForThreeHolders(2 * repairTimeout)
 }
+
+// countingTopology counts the positions that a drone looks up.
+type countingTopology struct {
+	listedTopology
+	lookupCounts map[mesh.NodeID]int
+}
+
+func (c countingTopology) GetListedPosition(drone mesh.NodeID) (geo.Point, bool) {
+	c.lookupCounts[drone]++
+	return c.listedTopology.GetListedPosition(drone)
+}
+
+func TestWaitingItemsShareOneSearchForADistantDrone(t *testing.T) {
+	s := newLineSwarm(t, 1, Tuning{})
+	for index, drone := range s.drones {
+		drone.Position.X = float64(index) // none is far enough
+	}
+	s.Run(time.Second)
+	topology, farthest := countingTopology{listedTopology{s.drones[0].Node, s}, map[mesh.NodeID]int{}}, mesh.DroneID(lineDroneCount-1)
+	s.drones[0].config.Topology = topology
+	for range 100 {
+		require.Equal(t, farthest, s.drones[0].FindDistantDrone(mesh.DroneID(1)))
+	}
+	require.Equal(t, 1, topology.lookupCounts[farthest])
+}

@@ -1,6 +1,8 @@
 package custody
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/geo"
@@ -18,9 +20,11 @@ type PositionTopology interface {
 
 // listedDrones caches what the choice of a distant holder reads for every waiting item.
 type listedDrones struct {
-	reachable []mesh.NodeID
-	expiresAt time.Duration
-	chosen    mesh.NodeID // is preferred, so that all items share one distant holder
+	// far holds the reachable drones that are far enough, the cheapest path first, and near the others, the farthest first.
+	far, near  []mesh.NodeID
+	isComplete bool // every reachable drone has a known distance
+	expiresAt  time.Duration
+	chosen     mesh.NodeID // is preferred, so that all items share one distant holder
 }
 
 // getDistance returns the distance of the drone id by its latest pong, or else by its route.
@@ -50,21 +54,33 @@ func (t *copyTable) selectListedDrone(isEligible func(mesh.NodeID) bool) (chosen
 	if metres, _ := t.getDistance(l.chosen); metres >= distantMetres && isEligible(l.chosen) && t.config.Topology.IsReachable(l.chosen) {
 		return l.chosen, true, true
 	}
-	if now := t.getNow(); now >= l.expiresAt || l.reachable == nil {
-		l.reachable, l.expiresAt = t.config.Topology.ListReachableDrones(), now+scanInterval
+	if now := t.getNow(); now >= l.expiresAt || len(l.far)+len(l.near) == 0 {
+		t.rankListedDrones()
+		l.expiresAt = now + scanInterval
 	}
-	farthestMetres, isDecided := -1.0, true
-	for _, id := range l.reachable {
+	if index := slices.IndexFunc(l.far, isEligible); index >= 0 {
+		l.chosen = l.far[index]
+		return l.chosen, true, true
+	}
+	if index := slices.IndexFunc(l.near, isEligible); index >= 0 {
+		chosen = l.near[index]
+	}
+	return chosen, false, l.isComplete
+}
+
+// rankListedDrones runs once for all waiting items, so that a review costs items + drones.
+func (t *copyTable) rankListedDrones() {
+	l, distances := &t.survey.listed, map[mesh.NodeID]float64{}
+	l.far, l.near, l.isComplete = l.far[:0], l.near[:0], true
+	for _, id := range t.config.Topology.ListReachableDrones() {
 		switch metres, isKnown := t.getDistance(id); {
 		case !isKnown:
-			isDecided = false
-		case metres <= farthestMetres || !isEligible(id):
+			l.isComplete = false
 		case metres >= distantMetres:
-			l.chosen = id
-			return id, true, true
+			l.far = append(l.far, id)
 		default:
-			chosen, farthestMetres = id, metres
+			l.near, distances[id] = append(l.near, id), metres
 		}
 	}
-	return chosen, false, isDecided
+	slices.SortStableFunc(l.near, func(a, b mesh.NodeID) int { return cmp.Compare(distances[b], distances[a]) })
 }

@@ -249,15 +249,22 @@ func (s *sender) HandleState(id allhands.ID, pending allhands.Recipients, drones
 		s.advanceSubmission(m)
 	}
 	isComplete, hasRevocations := true, s.keyring.GetRevocationCount() > 0
+	var revokedIndexes []int
 	for index, recipient := range m.recipients {
 		switch isPending := pending.Has(recipient); {
 		case m.delivered.Has(index):
 		case isPending && (!hasRevocations || !s.keyring.IsRevoked(recipient)):
 			isComplete = false
+		case isPending:
+			isChanged, revokedIndexes = true, append(revokedIndexes, index)
 		default:
 			isChanged = true
-			s.settleRecipient(m, index, !isPending)
+			s.settleRecipient(m, index, true)
 		}
+	}
+	s.recordRevoked(m, revokedIndexes)
+	for _, index := range revokedIndexes {
+		s.settleRecipient(m, index, false)
 	}
 	m.isCustodyUnavailable = m.isCustodyUnavailable || isComplete && len(pending) > 0
 	if isChanged {
@@ -291,17 +298,12 @@ func (s *sender) advanceAfterReceipts(m *outgoing) {
 	s.scheduleReport(&m.progressTimer, m.countUndelivered())
 }
 
-// settleRecipient records that the recipient of m at index has sent a receipt to the log, or else was revoked.
+// settleRecipient records that the recipient of m at index has sent a receipt to the log, or else was revoked; see recordRevoked.
 func (s *sender) settleRecipient(m *outgoing, index int, isDelivered bool) {
 	recipient := m.recipients[index]
 	if linkIndex := slices.IndexFunc(m.links, func(l *link) bool { return l.index == index }); linkIndex >= 0 {
 		m.links[linkIndex].finish(isDelivered)
 		return
-	}
-	if !isDelivered {
-		s.notifyAuthor(m, recipient)
-		s.outbox.beginChange(m)
-		m.revoked, m.revokedCount = slices.Sorted(slices.Values(append(m.revoked, recipient))), m.revokedCount+1
 	}
 	s.outbox.recordDelivery(m, index)
 	if s.outbox.backlogs.Len() > 0 {

@@ -3,6 +3,7 @@ package message
 import (
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
@@ -92,6 +93,37 @@ func (s *sender) abandonStream(tail *link) {
 		m.revoked, m.revokedCount = slices.Sorted(slices.Values(append(m.revoked, l.recipient))), m.revokedCount+1
 		m.isCustodyUnavailable = m.isCustodyUnavailable || m.countUndelivered() == 1
 		s.removeLink(l)
+	}
+}
+
+// noticeKey identifies the one notice that a person gets about a revoked recipient.
+type noticeKey struct {
+	phone     string
+	recipient mesh.NodeID
+}
+
+// recordRevoked takes the revoked recipients of a message to all hands at once, because each step costs time for all of its
+// recipients. It leaves those with a link to abandonStream.
+func (s *sender) recordRevoked(m *outgoing, indexes []int) {
+	var revoked []mesh.NodeID
+	getStatus := sync.OnceValue(func() Status { return s.outbox.getStatus(m) })
+	needsNotice := true
+	for _, index := range indexes {
+		if slices.ContainsFunc(m.links, func(l *link) bool { return l.index == index }) {
+			continue
+		}
+		key := noticeKey{m.SenderPhone, m.recipients[index]}
+		if revoked = append(revoked, key.recipient); needsNotice && !s.notified.Has(key) {
+			var notice Request
+			if notice, needsNotice = s.buildNotice(getStatus(), key.recipient); needsNotice {
+				s.notified.Set(key, true)
+				s.sendNotice(notice)
+			}
+		}
+	}
+	if revoked != nil {
+		s.outbox.beginChange(m)
+		m.revoked, m.revokedCount = slices.Sorted(slices.Values(slices.Concat(m.revoked, revoked))), m.revokedCount+len(revoked)
 	}
 }
 

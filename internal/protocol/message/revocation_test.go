@@ -184,3 +184,29 @@ func TestBacklogSkipsAnAnnouncedMessageWhoseRecordIsLost(t *testing.T) {
 	sender.Store.Write(nil, store.Operation{Key: formatKey(sentPrefix, lost.Sequence), Value: []byte("damaged"), Archive: true})
 	s.waitForState(last, Delivered)
 }
+
+func TestRevokedRecipientsOfManyMessagesToAllHandsCostOneNoticeEach(t *testing.T) {
+	const enrolledCount, presentCount, messageCount = 23, 3, 30
+	s := newLargeMissionSwarm(t, enrolledCount, presentCount)
+	builtCount := 0
+	s.handhelds[0].SetNoticeBuilder(func(_ Status, recipient mesh.NodeID) (Request, bool) {
+		builtCount++
+		notice := buildRequest("missed", 0)
+		notice.IdempotencyKey = "notice " + recipient.String()
+		return notice, true
+	})
+	var ids []ID
+	for range messageCount {
+		ids = append(ids, s.sendMayday(0))
+	}
+	s.Run(2 * time.Second)
+	for index := presentCount; index < enrolledCount; index++ {
+		s.applyRevocation(index, s.handhelds[0].port)
+	}
+	for _, id := range ids {
+		require.Len(t, s.waitForState(id, Delivered).Revoked, enrolledCount-presentCount)
+	}
+	require.Equal(t, enrolledCount-presentCount, builtCount)
+	s.Run(2 * time.Second)
+	require.Len(t, s.readBodies(0), enrolledCount-presentCount)
+}

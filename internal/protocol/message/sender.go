@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/base/ordered"
 	"github.com/vuhara/swarmnet/internal/base/timer"
 )
 
@@ -36,6 +37,7 @@ type sender struct {
 	tails           map[streamKey]*link
 	logTails        map[string]*outgoing // the latest open all-hands message of each lane
 	buildNotice     NoticeBuilder
+	notified        ordered.Map[noticeKey, bool] // by recordRevoked in this run
 	buildLossNotice NoticeBuilder
 	buildRepeatBody RepeatBuilder
 	receiptFloodAt  time.Duration // before which queryCustodian does not flood

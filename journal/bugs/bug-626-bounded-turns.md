@@ -1,0 +1,23 @@
+# Bug 626: unbounded work in one turn of the event loop
+
+**Found by** an independent test of limits, and a review of the design.
+
+**How it showed.** Other rescuers' maydays waited up to 17 s at a post that revoked 500 unused handhelds, and up to 13 s at one that returned to 550 cancelled maydays of one person.
+
+| Cause | Fix |
+|---|---|
+| Each pair of a message and a revoked recipient built the whole status and looked up the notice | `recordRevoked` takes all of a message at once, and remembers the notices |
+| Each cancellation indexed every earlier mayday with every earlier cancellation, and each update every earlier update | A status event adds only itself, unless it brings a new assignee. The headers of long topics are cached |
+| The fold and the author compared every mayday with every cancellation | `event.MatchCancellations` is linear |
+| A sighting was folded with all of its job, which is all of a program that gives no `job_id` | It is folded only with its copies and withdrawals |
+| A transaction had 64 events, whatever they cost, and the queue was strictly in order | It ends after 100,000 links. The history that used them up moves to a second lane, which other events overtake. One refold settles all queued changes of that person |
+| Each waiting copy searched all drones for a distant holder | The drones are ranked once for all copies |
+
+**Options.** Taking authors in turn would be simpler than a second lane, but a repair must apply closures before their maydays, or a blank handheld sounds its siren. Indexing only the maydays that
+no earlier cancellation has ended would make the sets depend on the order of arrival.
+
+**Cost.** Up to 32,768 cached headers, only with topics of at least 128 events.
+
+**Tests.** `long_history_test.go` in `ui/console`, `TestRevokedRecipientsOfManyMessagesToAllHandsCostOneNoticeEach` and `TestWaitingItemsShareOneSearchForADistantDrone`. They count work and measure no time.
+
+**Open.** An event still costs time in proportion to its own person's history, in the replica and in the fold.
