@@ -266,8 +266,14 @@ func (l *Log) readPages(ctx context.Context, pages []*pageOutline) ([][]byte, er
 	return contents, nil
 }
 
-// retryAfterRebuild calls query, and calls it again if it has met a lost page. It must not run on the goroutine of Run.
+// retryAfterRebuild lets a short rebuild end, calls query, and calls it again if it has met a lost page. It must not run on the goroutine of Run.
 func (l *Log) retryAfterRebuild(ctx context.Context, query func() error) error {
+	l.mutex.RLock()
+	isRebuilding := l.isRebuilding || l.rebuilder.isRequested.Load()
+	l.mutex.RUnlock()
+	if isRebuilding {
+		_ = l.Refresh(ctx) // its error concerns only the load
+	}
 	err := query()
 	if errors.Is(err, errPageLost) && l.Refresh(ctx) == nil {
 		err = query()

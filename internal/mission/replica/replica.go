@@ -247,7 +247,7 @@ func (r *Replica) isTrusted(e *event.Event) bool {
 func (r *Replica) Import(records []*event.Record, done func()) {
 	remainingCount := len(records) + 1
 	finish := func() {
-		if remainingCount--; remainingCount == 0 {
+		if remainingCount--; remainingCount == 0 && done != nil {
 			done()
 		}
 	}
