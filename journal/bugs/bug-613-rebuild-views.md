@@ -20,7 +20,7 @@ The first start on format 5 runs it once, which heals what the bug has left. The
 would take about 500 bytes for each finding, which is 2 GB after three days at 15 a second.
 
 **Cost.** After damage, and once after the upgrade, each finding is read three times and each event is folded. The pages name that as a fault until it ends.
-A finding that gets a new entry moves to the top of the order by change. An intact log does no further work.
+An intact log does no further work.
 
 **Tests.** `TestViewsAreRebuiltAfterRandomDamage` runs 200 rounds of damaged neighbors and undone writes, some with a second crash. It compares a post with the fold of its events, and after the repair with the other post.
 It failed before the fix.

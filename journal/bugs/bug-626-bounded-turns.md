@@ -16,6 +16,9 @@
 **Options.** Taking authors in turn would be simpler than a second lane, but a repair must apply closures before their maydays, or a blank handheld sounds its siren. Indexing only the maydays that
 no earlier cancellation has ended would make the sets depend on the order of arrival.
 
+**Measured** with the two scripts, once each, on a host with a load of over 100 on 32 cores: the slowest mayday took 1.1 s after the revocations, for which the post used 3 s of processor time
+instead of 34 to 42 s, and 0.9 s at the returning post. The last cycle cost a recipient 167 ms instead of 330 ms. Ten times those backlogs were not measured.
+
 **Cost.** Up to 32,768 cached headers, only with topics of at least 128 events.
 
 **Tests.** `long_history_test.go` in `ui/console`, `TestRevokedRecipientsOfManyMessagesToAllHandsCostOneNoticeEach` and `TestWaitingItemsShareOneSearchForADistantDrone`. They count work and measure no time.

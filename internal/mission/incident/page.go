@@ -152,6 +152,12 @@ func (p *pageOutline) visitEntries(content []byte, visit func(*entry)) {
 	}
 }
 
+// compact returns content without the entries that are not current.
+func (p *pageOutline) compact(content []byte) (compacted []byte) {
+	p.visitEntries(content, func(e *entry) { compacted = appendEntry(compacted, e) })
+	return compacted
+}
+
 // summarize derives the groups from content.
 func (p *pageOutline) summarize(content []byte, self mesh.NodeID) {
 	var groups []entryGroup

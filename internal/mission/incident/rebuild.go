@@ -32,6 +32,8 @@ type rebuilder struct {
 	stop      func()
 	startedAt time.Time
 	retryAt   time.Time
+	// isRelisted holds the revisions that have got their entries back. Another finding with such a revision gets a new one.
+	isRelisted map[uint64]bool
 	// changedScanCounts holds, while the ground is counted, the scans of each record that changes.
 	changedScanCounts map[string]int
 }
@@ -54,7 +56,7 @@ func (l *Log) advanceRebuild(ctx context.Context) error {
 				yield(err)
 			}
 		})
-		b.startedAt = time.Now()
+		b.startedAt, b.isRelisted = time.Now(), map[uint64]bool{}
 	}
 	err, hasMore := b.runStep()
 	if err != nil || !hasMore {
@@ -71,7 +73,7 @@ func (l *Log) advanceRebuild(ctx context.Context) error {
 func (b *rebuilder) stopRebuild() {
 	if b.runStep != nil {
 		b.stop()
-		b.runStep, b.changedScanCounts = nil, nil
+		b.runStep, b.isRelisted, b.changedScanCounts = nil, nil, nil
 	}
 }
 
@@ -283,7 +285,7 @@ func (l *Log) verifyFindings(ctx context.Context, chunk []service.Record) error 
 	for index, key := range keys {
 		stored[key] = string(values[index])
 	}
-	var duplicates []*entry
+	var duplicates, relisted []*entry
 	var unlisted, unlocated []*fold.Incident
 	missingRoots := map[string]string{}
 	for _, record := range records {
@@ -299,14 +301,17 @@ func (l *Log) verifyFindings(ctx context.Context, chunk []service.Record) error 
 				stored[rootPrefix+id], missingRoots[rootPrefix+id] = record.ID, record.ID
 			}
 		}
-		if position, isFound := l.index.findPage(record.Revision / pageEntryCount); !isFound || !l.index.outlines[position].hasEntry(record.Revision) {
+		switch position, isFound := l.index.findPage(record.Revision / pageEntryCount); {
+		case l.rebuilder.isRelisted[record.Revision]:
 			unlisted = append(unlisted, record)
+		case !isFound || !l.index.outlines[position].hasEntry(record.Revision):
+			relisted, l.rebuilder.isRelisted[record.Revision] = append(relisted, newEntry(record, l.viewpoint)), true
 		}
 		if !r.isInCells(record) {
 			unlocated = append(unlocated, record)
 		}
 	}
-	pages, err := r.readAffectedPages(duplicates, unlisted != nil)
+	pages, err := r.readAffectedPages(slices.Concat(duplicates, relisted), unlisted != nil)
 	if err != nil {
 		return err
 	}
@@ -323,6 +328,13 @@ func (l *Log) verifyFindings(ctx context.Context, chunk []service.Record) error 
 				l.delete(rootPrefix + id)
 			}
 		}
+	}
+	isCompacted := map[uint64]bool{}
+	for _, added := range relisted {
+		if number := added.revision / pageEntryCount; pages[number] != nil && !isCompacted[number] { // it may have an outdated entry of that revision
+			pages[number].content, isCompacted[number] = pages[number].outline.compact(pages[number].content), true
+		}
+		pages.addEntry(added)
 	}
 	for key, id := range missingRoots {
 		l.put(key, []byte(id))

@@ -106,8 +106,7 @@ func (l *Log) compactPages(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		var compacted []byte
-		page.visitEntries(contents[0], func(e *entry) { compacted = appendEntry(compacted, e) })
+		compacted := page.compact(contents[0])
 		l.mutex.Lock()
 		if compacted == nil {
 			l.index.outlines = slices.Delete(l.index.outlines, position, position+1)
