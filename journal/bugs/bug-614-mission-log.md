@@ -9,7 +9,7 @@
 **Fix.** A failed read delays only the events that need that record. The store turns a stalled read into a failed one.
 
 - `replica/queue.go` moves a failed step to a lane of its own, which is retried each second. `incident/unfolded.go` halves a failed batch, and does the same.
-- A mayday or an urgent message that waits there is folded from memory, as an incident of its own. The post can act on it, and the fold of the stored event replaces it. That also works while the log cannot load.
+- A mayday or an urgent message that waits there is folded from memory, as an incident of its own. The post can act on it, and the fold of the stored event replaces it. The console's map also shows it while the log cannot load.
 - Open maydays and assignments stay in memory. A post refuses a further action on an incident whose last action it cannot apply, because both would get one sequence number.
 - Each lane holds about 1,024 failures. Further events stay in the inbox or among the stored changes, and are read again from there.
 
@@ -20,5 +20,5 @@ maydays need, and free none, because the inbox keeps its entries until all is wr
 
 **Tests.** `failed_read_test.go` in `ui/console`, which failed before the fix.
 
-**Open.** While the disk refuses writes, the changes in memory are bounded only by what the inbox accepts. A post that cannot load its log shows new maydays, but cannot act on them until it has loaded.
+**Open.** While the disk refuses writes, the changes in memory are bounded only by what the inbox accepts. A post that cannot load its log shows new maydays, but cannot act on them until it has loaded, and a rescuer's alerts answer 503 until then.
 The replay of the inbox at a start still reads on the event loop.

@@ -11,6 +11,7 @@
 | The fold and the author compared every mayday with every cancellation | `event.MatchCancellations` is linear |
 | A sighting was folded with all of its job, which is all of a program that gives no `job_id` | It is folded only with its copies and withdrawals |
 | A transaction had 64 events, whatever they cost, and the queue was strictly in order | It ends after 100,000 links. The history that used them up moves to a second lane, which other events overtake. One refold settles all queued changes of that person |
+| After a change of the roster, each assignment searched the whole history of teams, which a test of the operator's tools found | The roster indexes that history once, and the check of assignments yields to a mayday after 250 ms |
 | Each waiting copy searched all drones for a distant holder | The drones are ranked once for all copies |
 
 **Options.** Taking authors in turn would be simpler than a second lane, but a repair must apply closures before their maydays, or a blank handheld sounds its siren. Indexing only the maydays that

@@ -73,10 +73,11 @@ func digestNotice(contacts *roster.Roster, record *fold.Incident) string {
 func (l *Log) followAssignments(ctx context.Context) (err error) {
 	contacts, self := l.handheld.GetRoster(), l.handheld.GetContact()
 	var revokedNames []string
+	startedAt := time.Now()
 	for _, id := range slices.Sorted(maps.Keys(l.assignments)) {
 		current := l.assignments[id]
 		mayAct := l.status.CatchUp.MayActOn(getLast(event.ParseIDs(current.record.GetDecidingAction().MessageID)))
-		if mayAct && !self.IsRevoked && (current.roster != contacts || !current.dueAt.IsZero() && !time.Now().Before(current.dueAt)) {
+		if mayAct && !self.IsRevoked && !l.shouldYield(startedAt) && (current.roster != contacts || !current.dueAt.IsZero() && !time.Now().Before(current.dueAt)) {
 			sendErr := errors.Join(l.reportUnpairedAssignee(ctx, contacts, current.record), l.updateAssignee(ctx, contacts, current))
 			if err = errors.Join(err, sendErr); sendErr == nil {
 				current.roster = contacts

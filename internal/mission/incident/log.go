@@ -236,6 +236,15 @@ func (l *Log) followChanges(ctx context.Context) {
 	}
 }
 
+// shouldYield reports whether maintenance that began at startedAt should leave its remainder to the next round, because a mayday or an urgent message waits.
+func (l *Log) shouldYield(startedAt time.Time) bool {
+	l.changes.mutex.Lock()
+	defer l.changes.mutex.Unlock()
+	return time.Since(startedAt) > writeDelay && slices.ContainsFunc(l.changes.urgent, func(change replica.Change) bool {
+		return change.Record != nil && (change.Record.Kind == event.KindMayday || change.Record.Kind == event.KindMessage)
+	})
+}
+
 // copyOwnMaydays acts once for each roster, on the latest mayday of each open incident of this handheld.
 func (l *Log) copyOwnMaydays(ctx context.Context) (err error) {
 	contacts := l.handheld.GetRoster()
@@ -360,8 +369,8 @@ func (l *Log) Refresh(ctx context.Context) error {
 	default:
 		l.mutex.RLock()
 		defer l.mutex.RUnlock()
-		if len(l.failed.provisional) > 0 { // Progress.Faults says that the others are missing
-			return nil
+		if len(l.failed.provisional) > 0 {
+			return errors.Join(ErrNotLoaded, ErrHasOnlyNewIncidents, l.err)
 		}
 		return errors.Join(ErrNotLoaded, l.err)
 	}
@@ -372,6 +381,9 @@ func (l *Log) RequestCatchUp(ctx context.Context) error { return l.handheld.AskE
 
 // ErrNotLoaded is wrapped by the error of a log that is still reading its records.
 var ErrNotLoaded = errors.New("the incident log is loading")
+
+// ErrHasOnlyNewIncidents accompanies ErrNotLoaded if the log can show maydays that have arrived since its start.
+var ErrHasOnlyNewIncidents = errors.New("it has only the latest maydays and urgent messages")
 
 // Progress says how current a log is.
 type Progress struct {

@@ -16,13 +16,7 @@ func (r *Roster) ListRevoked() []mesh.NodeID {
 // ListFormerMembers returns the handhelds that are or ever were in team. Some may be revoked, or occur twice.
 func (r *Roster) ListFormerMembers(team string) []mesh.NodeID {
 	team = identity.FoldCallsign(team)
-	members := slices.Clone(r.teams[team])
-	for moved, teams := range r.teamHistory {
-		if _, isKnown := r.byID[moved]; isKnown && team != "" && slices.ContainsFunc(teams, func(other string) bool { return identity.FoldCallsign(other) == team }) {
-			members = append(members, moved)
-		}
-	}
-	return members
+	return slices.Concat(r.teams[team], r.movedByTeam[team])
 }
 
 // CountTeamChanges returns the number of moves between teams. A roster with fewer than another is outdated.

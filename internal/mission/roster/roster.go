@@ -52,6 +52,7 @@ type Roster struct {
 	teams        map[string][]mesh.NodeID // with revoked members
 	commandPosts []mesh.NodeID
 	teamHistory  map[mesh.NodeID][]string // see identity.Membership.ListTeamHistory
+	movedByTeam  map[string][]mesh.NodeID // the inverse of teamHistory, by folded name
 
 	correspondents *CorrespondentTable // shared with the other rosters of the process; may be nil
 }
@@ -86,7 +87,15 @@ func New(origin geo.Origin, handhelds []Contact) *Roster {
 // WithTeamHistory returns a roster of the same handhelds with the result of identity.Membership.ListTeamHistory.
 func (r *Roster) WithTeamHistory(history map[mesh.NodeID][]string) *Roster {
 	updated := *r
-	updated.teamHistory = history
+	updated.teamHistory, updated.movedByTeam = history, map[string][]mesh.NodeID{}
+	for moved, teams := range history {
+		for _, team := range teams {
+			if _, isKnown := r.byID[moved]; isKnown && team != "" {
+				team = identity.FoldCallsign(team)
+				updated.movedByTeam[team] = append(updated.movedByTeam[team], moved)
+			}
+		}
+	}
 	return &updated
 }
 

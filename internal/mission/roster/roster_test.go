@@ -39,3 +39,16 @@ func TestAddressesSelectChannelAndRecipients(t *testing.T) {
 	}
 	require.Equal(t, []mesh.NodeID{id(1), id(3), id(0)}, roster.GetAudience(id(1)))
 }
+
+// Folding a name with accents allocates, so the allocations count the entries of the history that a lookup reads.
+func TestFormerMembersAreFoundWithoutReadingTheHistory(t *testing.T) {
+	var contacts []Contact
+	history := map[mesh.NodeID][]string{}
+	for index := range 200 {
+		contacts = append(contacts, Contact{ID: mesh.HandheldID(index), Callsign: mesh.HandheldID(index).String(), Team: "Équipe Sud"})
+		history[mesh.HandheldID(index)] = []string{"Équipe " + contacts[index].Callsign, "Équipe Sud"}
+	}
+	moved := New(geo.Origin{}, contacts).WithTeamHistory(history)
+	require.Equal(t, []mesh.NodeID{mesh.HandheldID(7)}, moved.ListFormerMembers("Équipe H7"))
+	require.Less(t, testing.AllocsPerRun(10, func() { moved.ListFormerMembers("Équipe H7") }), float64(len(history)))
+}

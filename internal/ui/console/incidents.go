@@ -47,7 +47,8 @@ type operation func(http.ResponseWriter, *http.Request) error
 func (c *Console) newHandler(serve operation) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		err := c.config.Incidents.Refresh(request.Context())
-		if err == nil {
+		// The map sounds the siren, and names the fault that keeps the other incidents from it.
+		if err == nil || errors.Is(err, incident.ErrHasOnlyNewIncidents) && request.URL.Path == "/v1/console/map" {
 			err = serve(writer, request)
 		}
 		for _, kind := range problemKinds {
