@@ -18,7 +18,7 @@ maydays need, and free none, because the inbox keeps its entries until all is wr
 
 **Cost.** About 1 KB of memory for each open mayday or assignment beyond the 2,048 latest changes.
 
-**Tests.** `failed_read_test.go` in `ui/console`, which failed before the fix.
+**Tests.** `failed_read_test.go` in `ui/console`. Its three tests fail with the fold from memory and the replay of the inbox turned off.
 
 **Open.** While the disk refuses writes, the changes in memory are bounded only by what the inbox accepts. A post that cannot load its log shows new maydays, but cannot act on them until it has loaded, and a rescuer's alerts answer 503 until then.
 The replay of the inbox at a start still reads on the event loop.
