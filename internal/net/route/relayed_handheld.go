@@ -235,6 +235,9 @@ func (r *Router) ListDirectPeers() []mesh.NodeID {
 	return r.relayClient.network.ListReachable()
 }
 
+// HasUplink reports whether a handheld has a path to a drone.
+func (r *Router) HasUplink() bool { return r.GetUplink().HopCount > 0 }
+
 // GetUplink returns a handheld's path to a drone.
 func (r *Router) GetUplink() direct.Uplink {
 	if r.relayClient == nil {

@@ -26,6 +26,8 @@ type Network interface {
 	mesh.Network
 	// ListDirectPeers returns the handhelds that are reached without a drone, in ascending order.
 	ListDirectPeers() []mesh.NodeID
+	// HasUplink reports whether handhelds give a path to a drone, even if that drone does not answer.
+	HasUplink() bool
 }
 
 // Messages is the owner of a handheld's outbox and inbox.

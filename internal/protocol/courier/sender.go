@@ -36,6 +36,8 @@ func (e *Endpoint) updateOwnParcels() []ID {
 	return unstored
 }
 
+// offerOwnParcels gives only maydays, to one carrier, while there is a path to a drone that does not answer. That path is congested, and
+// each carrier would submit its parcels over it.
 func (e *Endpoint) offerOwnParcels(unstored []ID, now time.Duration) {
 	for _, id := range unstored {
 		p := e.own.Get(id)
@@ -44,8 +46,12 @@ func (e *Endpoint) offerOwnParcels(unstored []ID, now time.Duration) {
 			p = &parcelState{Parcel: parcel, signed: signParcel(e.Keyring, &parcel), createdAt: now - age, attempts: map[mesh.NodeID]*attempt{}}
 			e.own.Set(id, p)
 		}
-		if len(p.Data) <= MaxDataBytes {
+		switch {
+		case len(p.Data) > MaxDataBytes:
+		case !e.Network.HasUplink():
 			e.offerParcel(p, e.rankedPeers, now)
+		case p.IsMayday:
+			e.offerParcel(p, e.rankedPeers[:1], now)
 		}
 	}
 }

@@ -62,7 +62,7 @@ func (m *outgoing) countUndelivered() (count int) {
 // senders would otherwise pass the flow control at once. The log takes m without them, and a recipient repeats a blocked mayday itself.
 // No other message has such a repeat, so none is held.
 func (s *sender) isHeldInBurst(m *outgoing) bool {
-	return m.isAllHands() && m.isMayday() && s.network.IsInBroadcastBurst()
+	return m.isAllHands() && m.isMayday() && (s.network.IsInBroadcastBurst() || s.hasRelayedBacklog())
 }
 
 // publishMessage gives the all-hands message m to the log. It precedes addLink.

@@ -23,6 +23,7 @@ const (
 // Network is the part of the routing layer that this package uses.
 type Network interface {
 	allhands.Network
+	courier.Network
 	// FloodDrones sends payload to every other drone, with best effort.
 	FloodDrones(protocol mesh.Protocol, class mesh.Class, payload []byte) bool
 	// ObserveReachable registers a callback for a node that is reachable again after an absence.

@@ -72,6 +72,8 @@ func (floodingNetwork) GetPartition(mesh.NodeID) mesh.NodeID { return 0 }
 
 func (floodingNetwork) ListDirectPeers() []mesh.NodeID { return nil }
 
+func (floodingNetwork) HasUplink() bool { return false }
+
 func (n floodingNetwork) FloodDrones(protocol mesh.Protocol, class mesh.Class, payload []byte) bool {
 	for index := range n.swarm.drones {
 		if id := mesh.DroneID(index); id != n.self {

@@ -110,6 +110,8 @@ func (r *process) GetDroneLinks() []mesh.Link {
 
 func (*process) ListDirectPeers() []mesh.NodeID { return nil }
 
+func (*process) HasUplink() bool { return false }
+
 func (r *process) IsInBroadcastBurst() bool {
 	return r.p.network != nil && r.p.network.isInBurst.Load()
 }
