@@ -24,3 +24,11 @@ No packet has changed. The tests are in `internal/testbed/simulator/mayday_path_
 
 A search takes a handheld off its drone for about 0.8 s on each other channel. A fleet of which more than half is enrolled but on the ground causes one after 8 s, and at growing intervals up to 5 minutes.
 With all drones reachable there is none. In the three tested layouts, the post has all 8 maydays after 11, 12 and 32 s.
+
+`TestRandomCarriedMessagesTakeAnyPathToThePost` draws backlogs, restarts and paths.
+
+## Open
+
+- **A gateway on a channel with radar detection is still not found** (`TestKnownIssueGatewayOnARadarChannelIsNotFound`). No fix was built. The caller may not send there, so only periodic visits of every idle
+  handheld to the meeting channel could find it, at about 0.8 s each. `field/wifi` refuses such channels for the access radio, so only the model has the case.
+- Messages from others to a handheld beyond four relays wait until it has a path again. A sender that has a lone drone gives no parcels to carriers.

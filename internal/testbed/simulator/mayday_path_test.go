@@ -3,6 +3,7 @@ package simulator
 import (
 	"bytes"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -226,4 +227,37 @@ func TestIdleHandheldsLeaveASmallPartitionAndThenStopSearching(t *testing.T) {
 	scanCount := f.GetCounters()["access_partition_scans"]
 	f.Run(20 * time.Second)
 	assert.Equal(t, scanCount, f.GetCounters()["access_partition_scans"])
+}
+
+// Each seed draws a backlog, the urgent messages behind it, restarts of the carrier, and the path that the carrier finds to the post.
+func TestRandomCarriedMessagesTakeAnyPathToThePost(t *testing.T) {
+	t.Parallel()
+	graphs := []string{"h0-h2", "h0-h3 h3-h2", "h0-h2-d0", "h0-d0 h2-d0", "h0-d0 d0-d1 d1-h2", "h0-d0 d0-h3 h3-h2", "h0-d1 d1-d0 d0-h3 h3-h2"}
+	for seed := range uint64(3 * len(graphs)) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			f := newGraphFixture(t, 4, "h1-h2")
+			var urgent []*history.Message
+			for range 1 + random.IntN(3) {
+				for range drawChoice(random, 0, 3, 20) {
+					body := fmt.Appendf(nil, "%0*d", drawChoice(random, 100, 100, courier.MaxDataBytes+1), len(f.Index.Messages))
+					f.SendMessage(pathSender, message.Request{Recipients: []mesh.NodeID{pathPost}, Content: message.Content{Body: body}})
+				}
+				if random.IntN(2) == 0 {
+					urgent = append(urgent, f.sendMayday(pathSender))
+				} else {
+					urgent = append(urgent, f.sendBetween(pathSender, pathPost, true))
+				}
+			}
+			f.abandonToCarrier(urgent...)
+			if random.IntN(2) == 0 {
+				f.Restart(scenario.DiskSame, pathCarrier)
+			}
+			f.setGraph(graphs[int(seed)%len(graphs)])
+			for _, sent := range urgent {
+				f.waitForDelivery(2*time.Minute, sent, pathPost)
+			}
+			assert.Empty(t, f.CheckSafety())
+		})
+	}
 }
