@@ -35,6 +35,8 @@ type JobSummary struct {
 	Total    int              `json:"total"`
 	States   map[JobState]int `json:"states"`
 	Findings map[Finding]int  `json:"findings"`
+	// WithdrawnCount is the part of the jobs with FindingPeople whose report is withdrawn.
+	WithdrawnCount int `json:"withdrawn_count,omitempty"`
 }
 
 // QueryJobs returns one page of the mission's jobs.

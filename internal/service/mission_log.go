@@ -210,7 +210,7 @@ func (o *Outbox) prepareEvent(request message.Request, options replica.Options) 
 	}
 	options.Origin = ParseOrigin(request.IdempotencyKey)
 	if request.ContentType == client.ContentTypeMayday {
-		options.SenderStart = o.handheld.Positions.getReportedPosition(request.SenderPhone)
+		options.SenderStart = o.handheld.Positions.getSenderStart(request)
 		var mayday client.Mayday // a second mayday joins the incident of the first, but a second cancellation could end a later one
 		request.MayDuplicate = json.Unmarshal(request.Body, &mayday) != nil || !mayday.Cancel
 	}

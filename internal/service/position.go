@@ -3,12 +3,14 @@ package service
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"math"
 	"time"
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/mission/roster"
+	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/protocol/presence"
 )
 
@@ -84,6 +86,17 @@ func (t *PositionTracker) getReportedPosition(phone string) *client.Position {
 		return t.deviceReport.Position
 	}
 	return position
+}
+
+// getSenderStart returns the client.Mayday.SenderStart of request. A mayday with only its handheld's position takes the
+// phone's last fix of any age, because position reports do not reach other teams.
+func (t *PositionTracker) getSenderStart(request message.Request) *client.Position {
+	var mayday client.Mayday
+	device, isKnown := t.devicePositions[request.SenderPhone]
+	if isKnown && request.SenderPhone != "" && json.Unmarshal(request.Body, &mayday) == nil && mayday.PositionSource == client.PositionSourcePairedHandheld {
+		return &device.Position
+	}
+	return t.getReportedPosition(request.SenderPhone)
 }
 
 func (t *PositionTracker) unprojectPoint(point geo.Point) *client.Position {

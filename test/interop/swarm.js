@@ -83,9 +83,9 @@ export async function startSwarm({ scanCoreCount = 0, getArguments = (_directory
   };
 }
 
-/** Returns a file that shows a person straight below the camera. */
-export function createAerialImage(name, latitude, heightM, longitude = 20) {
-  const image = readFileSync(getImagePath("person-24px.jpg"));
+/** Returns a file that shows a sample image straight below the camera. */
+export function createAerialImage(name, latitude, heightM, longitude = 20, sampleName = "person-24px.jpg") {
+  const image = readFileSync(getImagePath(sampleName));
   const segment = Buffer.from(`http://ns.adobe.com/xap/1.0/\0<rdf:RDF xmlns:rdf="rdf"><rdf:Description GpsLatitude="${latitude}" GpsLongitude="${longitude}" RelativeAltitude="${heightM}"
     FocalLengthIn35mmFormat="40" GimbalYawDegree="0" GimbalPitchDegree="-90" GimbalRollDegree="0"/></rdf:RDF>`);
   const header = Buffer.from([0xff, 0xd8, 0xff, 0xe1, (segment.length + 2) >> 8, (segment.length + 2) & 0xff]);

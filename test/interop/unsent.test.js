@@ -251,7 +251,12 @@ test("withdraws a batch together with the images that are still in the browser",
   await pressButton(page, "Latest batch");
   await Promise.all([page.waitForResponse(/jobs\/withdraw/), pressAndConfirm(page, "Withdraw all")]);
   withdrawn.open();
-  await expectScanned(page, /^8 with people$/);
+  await expectScanned(page, /^[2-8] withdrawn$/);
+  await waitUntil("all images are scanned, and count as withdrawn or with people", async () => {
+    await page.getByRole("button", { name: /Retry all|Run it late/ }).evaluateAll(([button]) => button?.click());
+    const labels = await page.locator("#scan-summary").getByText(/^\d+ (withdrawn|with people)$/).allInnerTexts();
+    return labels.reduce((sum, label) => sum + parseInt(label), 0) === 8;
+  });
   await expectNoText(page, "not yet on the handheld");
   await waitUntil("no job has a standing report", async () => (await listJobs("h16")).every((job) => job.report_withdrawn || !job.report));
   await waitUntil("the command post has no open finding", async () => (await swarm.request("/v1/console/incidents?kind=survivor&status=open&q=h16")).incidents.length === 0);

@@ -43,6 +43,8 @@ type Shape struct {
 	Polygons []Polygon
 	// OtherCount is the number of its points and other lines.
 	OtherCount int
+	// IsDeleted is set for a deleted or split sector in the console's export.
+	IsDeleted bool
 }
 
 func (s *Shape) addLine(line []geo.Point) {

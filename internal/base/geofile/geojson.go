@@ -113,6 +113,7 @@ func (s *Shape) readProperties(content json.RawMessage) {
 		}
 	}
 	s.Name, s.Description = cmp.Or(texts["title"], texts["name"]), cmp.Or(convertDescription(texts["description"]), texts["text"])
+	s.IsDeleted = texts["kind"] == "sector" && texts["state"] == "cancelled"
 	delete(texts, "description")
 	for _, key := range slices.Sorted(maps.Keys(texts)) {
 		if text := texts[key]; text != s.Name && text != s.Description {

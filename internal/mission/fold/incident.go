@@ -99,6 +99,8 @@ type Incident struct {
 	RepeatedAt time.Time `json:"repeated_at,omitzero"` // the latest of those of Maydays
 	Cursor     uint64    `json:"cursor"`               // the highest event.Record.Cursor of its roots, actions and ends; a log may raise it
 	Revision   uint64    `json:"revision"`             // ascends with every change of the log; the fold leaves it zero
+	// RemovedBy is set for a deleted marker.
+	RemovedBy *Remover `json:"removed_by,omitempty"`
 	// Batch is set in a grouped listing if the incident stands for several. It is not stored.
 	Batch *Batch `json:"batch,omitempty"`
 

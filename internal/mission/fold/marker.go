@@ -12,6 +12,12 @@ import (
 // MarkerPrefix precedes the UID in the ID of a KindMarker or a KindSector.
 const MarkerPrefix = "marker-"
 
+// Remover is the author of a marker's deletion.
+type Remover struct {
+	Sender
+	Operator string `json:"operator,omitempty"`
+}
+
 // IsMarker reports whether the incident is a KindMarker or a KindSector.
 func (i *Incident) IsMarker() bool { return i.Kind == KindMarker || i.Kind == KindSector }
 
@@ -73,6 +79,7 @@ func (f *folder) foldMarker(edits []*event.Record) *Incident {
 	record.setEdit(f.newMarkerEdit(shown, latest))
 	if latest.Has(event.End) {
 		record.State, record.EndedAt = StateCancelled, latest.ReceivedAt
+		record.RemovedBy = &Remover{NewSender(f.Roster, &latest.Event), decodeBody[client.Marker](latest).Operator}
 	}
 	record.setPartReaders(shown.ID.String(), f.listReaders(shown))
 	if record.MaydayReaders != nil {

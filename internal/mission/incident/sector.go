@@ -64,6 +64,34 @@ func (l *Log) AddSectors(ctx context.Context, sectors []client.Marker, operator 
 	return l.addSectors(ctx, sectors, operator)
 }
 
+// OmitSplitSectors returns sectors without those that have been split and still have a cell, and the names of those.
+func (l *Log) OmitSplitSectors(ctx context.Context, sectors []client.Marker) (kept []client.Marker, splitNames []string, err error) {
+	if err := l.applyPending(ctx); err != nil {
+		return nil, nil, err
+	}
+	all, err := l.ListIncidents(ctx, Query{Kind: fold.KindSector})
+	if err != nil {
+		return nil, nil, err
+	}
+	var open []client.Marker
+	deleted := map[string]client.Marker{}
+	for _, record := range all.Incidents {
+		if marker := *record.GetMarker(); marker.Deleted {
+			deleted[marker.UID] = marker
+		} else {
+			open = append(open, marker)
+		}
+	}
+	for index, marker := range adoptSectorUIDs(sectors, all.Incidents) {
+		if parent, isDeleted := deleted[marker.UID]; isDeleted && slices.ContainsFunc(open, func(cell client.Marker) bool { return sector.IsCellOf(cell, parent) }) {
+			splitNames = append(splitNames, parent.Name)
+		} else {
+			kept = append(kept, sectors[index])
+		}
+	}
+	return kept, splitNames, nil
+}
+
 func adoptSectorUIDs(sectors []client.Marker, existing []*fold.Incident) []client.Marker {
 	markers := make([]client.Marker, len(existing))
 	for index, record := range existing {

@@ -26,9 +26,13 @@ func ParseFile(file []byte) (sectors []client.Marker, notes []string, err error)
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	var otherCount, shapeCount, cornerCount int
+	var otherCount, deletedCount, shapeCount, cornerCount int
 	var unread []string
 	for _, parsed := range shapes {
+		if parsed.IsDeleted {
+			deletedCount++
+			continue
+		}
 		otherCount += parsed.OtherCount
 		for _, part := range parsed.Unread {
 			if len(unread) < maxUnreadCount && !slices.Contains(unread, part) {
@@ -57,19 +61,24 @@ func ParseFile(file []byte) (sectors []client.Marker, notes []string, err error)
 			if toleranceM > 0 {
 				notes = append(notes, fmt.Sprintf("The outline of %s had over %d corners, and has moved by up to %v m.", label, client.MaxOutlineCorners, toleranceM))
 			}
+			description := parsed.Description
 			if len(rings) > 1 {
+				description = strings.TrimSpace(describeHoles(rings[1:]) + "\n" + description)
 				notes = append(notes, fmt.Sprintf("The sector %s includes the holes of its polygon.", label))
 			}
 			if utf8.RuneCountInString(parsed.Name) > nameLimit {
 				notes = append(notes, fmt.Sprintf("The name of %s is cut after %d characters.", label, nameLimit))
 			}
-			marker.Remarks = fmt.Sprintf("%.*s", maxRemarksRunes, parsed.Description)
-			if rest := parsed.Description[len(marker.Remarks):]; rest != "" {
+			marker.Remarks = fmt.Sprintf("%.*s", maxRemarksRunes, description)
+			if rest := description[len(marker.Remarks):]; rest != "" {
 				marker.Remarks += "…"
 				notes = append(notes, fmt.Sprintf("The description of %s is cut after %d characters, before %.200q.", label, maxRemarksRunes, rest))
 			}
 			sectors = append(sectors, marker)
 		}
+	}
+	if deletedCount > 0 {
+		notes = append(notes, fmt.Sprintf("It has left out the exported sectors that are deleted or split: %d.", deletedCount))
 	}
 	if otherCount > 0 {
 		notes = append(notes, fmt.Sprintf("Points and lines are no sectors, so it has left out %d.", otherCount))

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
+	"strings"
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/geo"
@@ -58,7 +60,7 @@ func Split(parent client.Marker, cellM float64) (cells []client.Marker, err erro
 		for column := range int(columnCount) {
 			left := low.X + float64(column)*width
 			outline := strip.clip(func(p geo.Point) float64 { return p.X - left }).clip(func(p geo.Point) float64 { return left + width - p.X }).unproject(origin)
-			cell, _, err := New(fmt.Sprintf("%.*s-%s%d", maxNameRunes-16, parent.Name, FormatLetters(column), row+1), outline)
+			cell, _, err := New(fmt.Sprintf("%s%s%d", getCellPrefix(parent), FormatLetters(column), row+1), outline)
 			if err == nil {
 				cell.Remarks = parent.Remarks
 				cells = append(cells, cell)
@@ -74,4 +76,19 @@ func Split(parent client.Marker, cellM float64) (cells []client.Marker, err erro
 		return nil, fmt.Errorf("%w: it fits into one cell of %v m; choose smaller ones", ErrInvalid, cellM)
 	}
 	return cells, nil
+}
+
+func getCellPrefix(parent client.Marker) string {
+	return fmt.Sprintf("%.*s-", maxNameRunes-16, parent.Name)
+}
+
+// IsCellOf reports whether marker has the name and the position of a cell that Split makes of parent, or of one of its cells.
+func IsCellOf(marker, parent client.Marker) bool {
+	if marker.Position == nil || len(parent.Outline) == 0 || !strings.HasPrefix(marker.Name, getCellPrefix(parent)) {
+		return false
+	}
+	origin, corners := projectOutline(parent.Outline)
+	at := origin.Project(marker.Position.Latitude, marker.Position.Longitude)
+	crossings := slices.DeleteFunc(geo.AppendCrossings(nil, corners, at.Y), func(x float64) bool { return x > at.X })
+	return len(crossings)%2 == 1
 }

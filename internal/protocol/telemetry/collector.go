@@ -115,10 +115,12 @@ type Collector struct {
 type droneRecord struct {
 	DroneState
 	incarnation mesh.Incarnation
-	sequence    uint64
-	receivedAt  time.Duration
-	sizeBytes   int
-	history     []countRecord // of the latest reports, oldest first
+	// formerIncarnation is that before the latest restart. Its delayed report must not count as another restart.
+	formerIncarnation mesh.Incarnation
+	sequence          uint64
+	receivedAt        time.Duration
+	sizeBytes         int
+	history           []countRecord // of the latest reports, oldest first
 }
 
 type countRecord struct {
@@ -234,17 +236,22 @@ func (c *Collector) handleDatagram(origin mesh.Peer, payload []byte) {
 		return
 	}
 	now, previous := c.getTime(), c.drones.Get(origin.ID)
-	record := &droneRecord{DroneState{ID: origin.ID, Report: report}, origin.Incarnation, sequence, now, len(payload) + datagramOverheadBytes, nil}
+	record := &droneRecord{DroneState{ID: origin.ID, Report: report}, origin.Incarnation, 0, sequence, now, len(payload) + datagramOverheadBytes, nil}
 	c.current.ReceivedBytes += record.sizeBytes
-	if previous != nil && previous.incarnation == origin.Incarnation {
-		if sequence <= previous.sequence {
-			return
-		}
-		report.Health.Version = cmp.Or(report.Health.Version, previous.Health.Version)
-		// After a long silence the difference belongs to earlier periods and would show as a spike.
+	switch {
+	case previous == nil:
+	case previous.incarnation == origin.Incarnation && sequence <= previous.sequence, previous.formerIncarnation == origin.Incarnation:
+		return
+	case previous.incarnation == origin.Incarnation:
+		report.Health.Version, record.formerIncarnation = cmp.Or(report.Health.Version, previous.Health.Version), previous.formerIncarnation
 		if now-previous.receivedAt < c.getSilenceLimit() {
 			c.addDifference(record, previous)
+		} else {
+			c.addDelayedOutcomes(record, previous.Jobs, previous.receivedAt)
 		}
+	default:
+		record.formerIncarnation = previous.incarnation
+		c.addDelayedOutcomes(record, JobTotals{}, previous.receivedAt)
 	}
 	record.updateRates()
 	c.drones.Set(origin.ID, record)
@@ -276,6 +283,15 @@ func (c *Collector) addDifference(record, previous *droneRecord) {
 	c.current.AcknowledgedCount += subtractCounts(record.Load.AcknowledgedCount, previous.Load.AcknowledgedCount)
 	c.current.ReportCount++
 	record.history = previous.history[max(0, len(previous.history)-rateReportCount):]
+}
+
+// addDelayedOutcomes counts the outcomes of a drone's silence or restart, which hold the refusals of an outage. It omits
+// those that may precede the subscription.
+func (c *Collector) addDelayedOutcomes(record *droneRecord, counted JobTotals, countedAt time.Duration) {
+	if countedAt >= c.subscribedAt && record.Jobs.GetCount() > counted.GetCount() {
+		c.current.Jobs.addDifference(&record.Jobs, &counted)
+		c.current.ReportCount++
+	}
 }
 
 func (r *droneRecord) updateRates() {

@@ -140,12 +140,16 @@ func listJobs(e *exchange) error {
 		States:   parseNames(e, "state", client.JobPending, client.JobAccepted, client.JobSucceeded, client.JobFailed, client.JobRefused, client.JobUnknown),
 		Findings: parseNames(e, "finding", client.FindingPeople, client.FindingNobody, client.FindingHotSpots, client.FindingNoHotSpots, client.FindingNotScanned),
 	}
+	listsWithdrawn, listsOthers := e.parseBool("withdrawn", true), !e.parseBool("withdrawn", false)
 	if err := e.checkParameters(); err != nil {
 		return err
 	}
 	var listed []service.Job
 	var nextBefore string
 	err := e.user.VisitJobs(e.request.Context(), query, func(current service.Job) bool {
+		if current.IsReportWithdrawn && !listsWithdrawn || !current.IsReportWithdrawn && !listsOthers {
+			return true
+		}
 		if len(listed) == limit {
 			nextBefore = listed[limit-1].ID.String()
 			return false
@@ -184,6 +188,9 @@ func summarizeJobs(e *exchange) error {
 		summary.States[client.JobState(current.State)]++
 		if finding := current.GetFinding(); finding != "" {
 			summary.Findings[finding]++
+			if finding == client.FindingPeople && current.IsReportWithdrawn {
+				summary.WithdrawnCount++
+			}
 		}
 		return true
 	})

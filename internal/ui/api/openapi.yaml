@@ -205,6 +205,7 @@ paths:
         - {name: before, in: query, schema: {type: string}, description: Start after this job.}
         - {name: state, in: query, schema: {type: string}, description: "States to list, separated by commas."}
         - {name: finding, in: query, schema: {type: string}, description: "Findings to list, separated by commas."}
+        - {name: withdrawn, in: query, schema: {type: boolean}, description: "Lists only the jobs whose report is withdrawn, or only the others."}
         - {name: superseded, in: query, schema: {type: boolean, default: true}, description: Whether to list the jobs that were retried.}
       responses:
         "200":
@@ -1124,6 +1125,7 @@ components:
         total: {type: integer}
         states: {type: object, additionalProperties: {type: integer}}
         findings: {type: object, additionalProperties: {type: integer}}
+        withdrawn_count: {type: integer, description: The jobs with people whose report is withdrawn.}
     Placement:
       type: object
       required: [ingress, holder, standby, predicted_finish_ms, path_survival]
@@ -1433,6 +1435,7 @@ components:
         tracked_at: {type: string, format: date-time, description: The time of the sender's position report that last changed the incident.}
         position_at: {type: string, format: date-time}
         ended_at: {type: string, format: date-time, description: When the cancellation or the withdrawal arrived.}
+        removed_by: {type: object, description: "Who has deleted a marker or a sector: sender, callsign, handheld, address, team and operator."}
         repeated_at: {type: string, format: date-time, description: "When the latest repeat of a mayday was sent, by the sender's clock."}
         message_ids: {type: array, items: {type: string}}
         all_hands: {type: boolean}

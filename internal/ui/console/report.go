@@ -154,7 +154,9 @@ func (r *shiftReport) addIncident(record *fold.Incident) []string {
 		sender = formatAuthor(sender, record.Marker.Operator)
 	}
 	r.addEntry(record.SentAt, sender, subject, "reported")
-	if !record.EndedAt.IsZero() {
+	if remover := record.RemovedBy; remover != nil {
+		r.addEntry(record.EndedAt, formatAuthor(fold.FormatName(remover.Callsign, remover.Handheld), remover.Operator), subject, record.State)
+	} else if !record.EndedAt.IsZero() {
 		r.addEntry(record.EndedAt, "", subject, record.State)
 	}
 	for _, action := range record.Actions {

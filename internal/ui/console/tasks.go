@@ -82,11 +82,21 @@ func (c *Console) importSectors(request *http.Request) (change sectorChange, err
 	}
 	var sectors []client.Marker
 	operator := request.URL.Query().Get("operator")
+	var splitNames []string
 	if sectors, change.Notes, err = sector.ParseFile(file); err == nil {
+		sectors, splitNames, err = c.config.Incidents.OmitSplitSectors(request.Context(), sectors)
+	}
+	for _, name := range splitNames {
+		change.Notes = append(change.Notes, fmt.Sprintf("Left out %q: it is split into cells.", name))
+	}
+	if err == nil {
 		change.IDs, change.AddedCount, err = c.config.Incidents.AddSectors(request.Context(), sectors, operator)
 	}
 	if err != nil {
 		return change, err
+	}
+	if change.IDs == nil {
+		change.IDs = []string{}
 	}
 	names, err := c.config.Incidents.UpdateSectorDescriptions(request.Context(), sectors, operator)
 	for _, name := range names {

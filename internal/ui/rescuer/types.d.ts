@@ -109,6 +109,7 @@ interface Incident extends Sender, Handling {
   position_source?: string;
   position_at?: string;
   sender_position?: Position;
+  sender_start?: Position;
   name?: string;
   text?: string;
   latest_text?: string;
@@ -124,6 +125,7 @@ interface Incident extends Sender, Handling {
   sent_at: string;
   received_at: string;
   ended_at?: string;
+  removed_by?: { callsign: string; handheld?: string; operator?: string };
   cursor: number;
   revision: number;
   batch?: Batch;
@@ -206,7 +208,7 @@ interface Job {
   correction?: { state: string; drone: string; result?: Job["result"] };
 }
 
-interface JobSummary { total: number; states: Record<string, number>; findings: Record<string, number> }
+interface JobSummary { total: number; states: Record<string, number>; findings: Record<string, number>; withdrawn_count?: number }
 
 interface Pairing {
   callsign: string;

@@ -1,6 +1,6 @@
 // Wording that the map and the lists share.
 
-import { formatAge, formatCount, formatFinding, formatName, formatPercent, formatProbability, formatStatus, formatTime, joinParts } from "/assets/format.js";
+import { formatAge, formatAuthor, formatCount, formatFinding, formatName, formatPercent, formatProbability, formatStatus, formatTime, joinParts } from "/assets/format.js";
 import { getContactAgeSeconds, isPhoneConnected } from "/assets/handheld.js";
 import { isHazard } from "/assets/hazards.js";
 import { DRONE_STATES } from "./style.js";
@@ -54,7 +54,8 @@ export function formatHandling(incident) {
   const latest = incident.maydays?.at(-1) ?? incident;
   const [received, sent] = [latest.received_at, latest.sent_at].map(getAgeSeconds);
   const age = `received ${formatAge(received)}${sent - received > DELAY_THRESHOLD_SECONDS ? `, sent ${formatAge(sent)}` : ""}`;
-  const end = incident.state !== "active" && incident.state[0].toUpperCase() + incident.state.slice(1) + (incident.ended_at ? ` at ${formatTime(incident.ended_at)}` : "");
+  const end = incident.state !== "active" && (incident.removed_by ? `Removed by ${formatAuthor(incident.removed_by)}` : incident.state[0].toUpperCase() + incident.state.slice(1))
+    + (incident.ended_at ? ` at ${formatTime(incident.ended_at)}` : "");
   return joinParts(end || !incident.marker && formatStatus(incident), age, (incident.maydays?.length ?? 0) > 1 && `first ${formatAge(getAgeSeconds(incident.received_at))}`);
 }
 

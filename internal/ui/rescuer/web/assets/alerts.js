@@ -55,15 +55,21 @@ export function formatSubject(incident) {
   return incident.address === state.status.address && incident.kind !== "reference" ? incident.text ?? "Your mayday" : incident.briefing?.subject ?? incident.text;
 }
 
+/** Returns what the sender of a mayday that the command post has closed must know, or "". @param {Incident} incident */
+export function getClosureAdvice({ kind, address, status, state: incidentState }) {
+  return kind === "mayday" && address === state.status.address && status === "closed" && incidentState === "active" ? "If you still need help, send it again." : "";
+}
+
 /** Returns why this rescuer's assignment has ended, or "" if it has not or there was none. @param {Incident} incident */
 export function formatRelease(incident) {
   if (isOwnAssignment(incident) || !incident.actions?.some(isOwnAssignee)) return "";
   return `Stop: ${getEndState(incident) ? `${getEndState(incident)} by its sender` : incident.status === "closed" ? "closed by the command post" : "no longer assigned to you"}`;
 }
 
-/** @param {Incident | Briefing} located @param {string} [time] of a last known position */
-export function createDestination({ position, position_source: source, sender_position: senderPosition }, time) {
+/** @param {(Incident | Briefing) & {sender_start?: Position}} located @param {string} [time] of a last known position */
+export function createDestination({ position, position_source: source, sender_position: senderPosition, sender_start: lastFix }, time) {
   return [
+    source === "paired_handheld" && lastFix && createLocation(lastFix, "last_known", getDirection(lastFix), "before the mayday"),
     createSenderLocation(senderPosition, getDirection(senderPosition)),
     createLocation(position, source, senderPosition ? "" : getDirection(position), source === "last_known" && time ? formatTime(time) : ""),
   ];
@@ -112,7 +118,8 @@ function createAnswerCard(incident) {
   return createNode("article.card", { key: `answer ${incident.id}`, id: `answer-${incident.id}` },
     createNode("h3", {}, formatRelease(incident) || "Answer of the command post"),
     createNode("p.text", {}, formatSubject(incident)),
-    createResponses(incident));
+    createResponses(incident),
+    getClosureAdvice(incident) && createNode("p.notice", {}, getClosureAdvice(incident)));
 }
 
 /** @param {Incident} incident */

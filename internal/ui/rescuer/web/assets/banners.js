@@ -1,13 +1,14 @@
 // The banners above every view, and the alarms that go with them.
 
 import { setAlarms } from "./alarm.js";
-import { formatEndTitle, formatRelease, formatSubject, hasUnseenFindings, listEmergencies, markFindingsSeen, revealAlert } from "./alerts.js";
+import { formatEndTitle, formatRelease, formatSubject, getClosureAdvice, hasUnseenFindings, listEmergencies, markFindingsSeen, revealAlert } from "./alerts.js";
 import { openConversation } from "./chat.js";
 import { formatContent, getDeliveryAddress, listUnread } from "./conversations.js";
 import { createNode, getElement, render } from "./dom.js";
 import { dismissEndings, listEndings } from "./endings.js";
 import { formatCaution, formatCount, formatName, formatStatus, formatTime, joinParts } from "./format.js";
 import { getEndState, isOpen, isOwnAssignee, isOwnAssignment, log } from "./incidents.js";
+import { listUnconfirmedWithdrawals } from "./jobs.js";
 import { getDirection } from "./location.js";
 import { createOwnMaydayBanner, isMaydayUnanswered, listCancellationNotices } from "./mayday.js";
 import { selectReports } from "./reports.js";
@@ -65,6 +66,7 @@ function describeAnswer(incident) {
   }
   if (!isOwnAssignment(incident)) {
     const title = isOwnMayday(incident) && isMaydayUnanswered() ? "Answer to an earlier mayday" : joinParts(formatTopic(incident), `Command post: ${formatStatus(incident)}`);
+    if (getClosureAdvice(incident)) return { id: actionID, title, text: joinParts(answer, getClosureAdvice(incident)), style: "warning" };
     return { id: actionID, title, text: answer ?? text, style: isMaydayUnanswered() || incident.status === "new" ? "neutral" : "good", isMinor: true };
   }
   const { message_id: briefingID = actionID, subject, position, sender_position: senderPosition } = incident.briefing ?? {};
@@ -185,6 +187,7 @@ function listWarnings() {
     recovering && "The handheld is recovering after a restart. The states of earlier scans may still change.",
     ...Object.entries(faults).map(([name, detail]) => `Handheld fault (${name.replaceAll("_", " ")}): ${detail}`),
     ...(log.alerts?.faults ?? []),
+    ...listUnconfirmedWithdrawals().map(({ error }) => joinParts("A batch is not yet withdrawn: the handheld has not confirmed it. Keep this page open", error)),
     state.hasInboxGap && "Some received messages are no longer on the handheld.",
   ];
 }

@@ -51,7 +51,7 @@ export function openHazardDialog(position, source, where) {
 /** @param {Incident} incident */
 async function removeHazard({ id, name }) {
   if (!await askConfirmation(`Remove "${name}" from everybody's map?`)) return;
-  await sendMessage(["all"], { content_type: MARKER, data: { uid: id.slice(INCIDENT_PREFIX.length), name, deleted: true, cot_type: TAK_STYLE.cot_type } });
+  await sendMessage(["all"], { content_type: MARKER, data: { uid: id.slice(INCIDENT_PREFIX.length), name, deleted: true, operator: state.operator || undefined, cot_type: TAK_STYLE.cot_type } });
 }
 
 /** Returns how far this person's own hazard has come, and the button that removes a hazard. @param {Incident} incident */

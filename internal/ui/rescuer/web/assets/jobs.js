@@ -1,19 +1,22 @@
 // One page of this rescuer's jobs, and their summary.
 
-import { createKey, formatQuery, postUntilAnswered, requestJSON } from "./api.js";
+import { createKey, formatQuery, getErrorText, postUntilAnswered, requestJSON, sleep } from "./api.js";
 import { askConfirmation } from "./dialog.js";
-import { Poller, state } from "./state.js";
+import { SavedQueue } from "./queue.js";
+import { Poller, onChange, state } from "./state.js";
 import { loadValue, saveValue } from "./storage.js";
 
 const PAGE_LENGTH = 30;
 const MAX_WITHDRAWN_BATCHES = 100;
+const WITHDRAWAL_RETRY_MS = 5000;
 
 /**
  * The groups that the summary counts and the filter selects. isUpload selects the images that are not yet jobs.
- * @type {(Label & {states?: string[], findings?: string[], isUpload?: (upload: {error?: string}) => boolean})[]}
+ * @type {(Label & {states?: string[], findings?: string[], isWithdrawn?: boolean, isUpload?: (upload: {error?: string}) => boolean})[]}
  */
 export const OUTCOME_GROUPS = [
-  { style: "found", text: "with people", findings: ["people"] },
+  { style: "found", text: "with people", findings: ["people"], isWithdrawn: false },
+  { style: "waiting", text: "withdrawn", findings: ["people"], isWithdrawn: true },
   { style: "stored", text: "nobody detected", findings: ["nobody"] },
   { style: "stored", text: "hot spot scans", findings: ["hot_spots", "no_hot_spots"] },
   { style: "waiting", text: "unsuitable", findings: ["not_scanned"] },
@@ -38,8 +41,8 @@ export const getBatch = () => (listing.isLatestBatch ? loadValue("batch", "") : 
 
 /** @param {string} groupName @param {string} before @returns {Promise<{jobs: Job[], next_before?: string}>} */
 export function loadJobs(groupName, before) {
-  const { states, findings } = OUTCOME_GROUPS.find(({ text }) => text === groupName) ?? {};
-  const query = { limit: PAGE_LENGTH, before, batch: getBatch(), state: states?.join(), finding: findings?.join(), superseded: false };
+  const { states, findings, isWithdrawn } = OUTCOME_GROUPS.find(({ text }) => text === groupName) ?? {};
+  const query = { limit: PAGE_LENGTH, before, batch: getBatch(), state: states?.join(), finding: findings?.join(), withdrawn: isWithdrawn, superseded: false };
   return requestJSON(`${state.basePath}/jobs?${formatQuery(query)}`);
 }
 
@@ -66,8 +69,31 @@ export function showJob(job, supersededID) {
 
 /** @param {string} batch */
 const getWithdrawalPath = (batch) => `${state.basePath}/jobs/withdraw?${formatQuery({ batch })}&shared=false`; // a shared job's finding is on another batch's card
-/** Withdraws what has reached the handheld since the batch was withdrawn. @param {string} batch the label of the jobs */
-export const repeatWithdrawal = (batch) => postUntilAnswered(getWithdrawalPath(batch), createKey(), undefined);
+/** @type {SavedQueue<{batch: string, key: string, error?: string}>} the withdrawals that the handheld has not confirmed */
+const withdrawals = new SavedQueue("withdrawals", ({ batch }) => batch);
+export const listUnconfirmedWithdrawals = () => withdrawals.listValues();
+
+/** Withdraws what has reached the handheld by now. The request is repeated until the handheld confirms it, also after a reload. @param {string} batch the label of the jobs */
+export const enqueueWithdrawal = (batch) => withdrawals.saveValue({ batch, key: createKey() });
+
+let isWithdrawing = false;
+
+async function sendWithdrawals() {
+  if (isWithdrawing || !state.status.address) return;
+  isWithdrawing = true;
+  for (const { batch, key } of listUnconfirmedWithdrawals()) {
+    // A batch that is not found has nothing on the handheld yet.
+    const error = await postUntilAnswered(getWithdrawalPath(batch), key, undefined).then(() => "", (cause) => (cause.code === "not_found" ? "" : getErrorText(cause)));
+    if (error) {
+      withdrawals.updateValue(batch, { error });
+      await sleep(WITHDRAWAL_RETRY_MS);
+    } else if (withdrawals.findValue(batch)?.key === key) {
+      withdrawals.deleteValue(batch);
+    }
+    jobPoller.refresh();
+  }
+  isWithdrawing = false;
+}
 
 const loadWithdrawnBatches = () => loadValue("withdrawn-batches", /** @type {string[]} */ ([]));
 /** @param {unknown} batch */
@@ -77,6 +103,7 @@ export const isBatchWithdrawn = (batch) => loadWithdrawnBatches().includes(Strin
 export async function withdrawBatch(batch) {
   if (!await askConfirmation("Tell the team and the command post that every report of this batch is a false alarm? This includes images that you have not seen, or that are still being scanned.")) return;
   saveValue("withdrawn-batches", [...loadWithdrawnBatches(), batch].slice(-MAX_WITHDRAWN_BATCHES));
-  await requestJSON(getWithdrawalPath(batch), { method: "POST" });
-  jobPoller.refresh();
+  enqueueWithdrawal(batch);
 }
+
+onChange(sendWithdrawals);

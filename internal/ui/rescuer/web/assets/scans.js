@@ -10,7 +10,7 @@ import { createScanPictures, createUnscannedPicture } from "./picture.js";
 import { createResponses } from "./responses.js";
 import { onChange, state } from "./state.js";
 import { awaitsCoverage, canRetry, canRetryUpload, discardUpload, enqueueFiles, listUploads, retryAllJobs, retryJobs, retryUpload, supplyFile } from "./uploads.js";
-import { createVideoUploadCards, insertVideoCards } from "./videos.js";
+import { countUnusableVideos, createVideoUploadCards, insertVideoCards } from "./videos.js";
 import { createActionButton, createLabel, createPager, createWarnings } from "./widgets.js";
 
 /** @typedef {import("./uploads.js").Upload} Upload */
@@ -31,10 +31,10 @@ const REPORT_STYLES = { blocked: "problem", stored: "stored", delivered: "done" 
 let uploadAwaitingFile = null;
 
 /** No result reads as an all-clear, because the detector can miss a person. @param {Job} job @returns {Label} */
-function describeJob({ state: jobState, finding, result }) {
+function describeJob({ state: jobState, finding, result, report_withdrawn: isWithdrawn }) {
   const count = finding && result ? result.detections.filter((detection) => !detection?.repeat).length : 0;
   return {
-    people: { style: "found", text: formatCount(count, "possible survivor") },
+    people: { style: isWithdrawn ? "waiting" : "found", text: (isWithdrawn ? "Withdrawn: " : "") + formatCount(count, "possible survivor") },
     nobody: { style: "stored", text: "Scanned: no person detected" },
     hot_spots: { style: "stored", text: `${formatCount(count, "hot spot")}; not searched for people` },
     no_hot_spots: { style: "stored", text: "No hot spots; not searched for people" },
@@ -112,22 +112,25 @@ function createQueueCard(waiting) {
 }
 
 const listBatchUploads = () => listUploads().filter(({ parameters }) => !getBatch() || parameters.retry_of || parameters.batch === getBatch());
-/** Includes the images that the handheld has not accepted, but not the retries of jobs. @param {JobSummary} summary */
-const countImages = (summary) => summary.total + listBatchUploads().filter(({ parameters }) => !parameters.retry_of).length;
+/** Includes the images that the handheld has not accepted and the unusable videos, but not the retries of jobs. @param {JobSummary} summary */
+const countImages = (summary) => summary.total + countUnusableVideos() + listBatchUploads().filter(({ parameters }) => !parameters.retry_of).length;
 
 /** Returns the count of each outcome as a button that filters the list. @param {JobSummary} summary */
 function createSummary(summary) {
   /** @param {string} group @param {string} style @param {string} text */
   const createFilter = (group, style, text) => createNode(`button.small.${style}`, { key: group, "aria-pressed": String(listing.group === group), click: () => selectJobs({ group }) }, text);
   const uploads = listBatchUploads();
-  const counts = OUTCOME_GROUPS.map(({ states = [], findings = [], isUpload = () => false }) => (
-    [...states.map((name) => summary.states?.[name]), ...findings.map((name) => summary.findings?.[name])].reduce((sum, count = 0) => sum + count, uploads.filter((upload) => isUpload(upload) && !upload.parameters.retry_of).length)));
+  const { withdrawn_count: withdrawnCount = 0 } = summary;
+  const counts = OUTCOME_GROUPS.map(({ text, states = [], findings = [], isWithdrawn, isUpload = () => false }) => (isWithdrawn ? withdrawnCount : [
+    ...states.map((name) => summary.states?.[name]), ...findings.map((name) => summary.findings?.[name]),
+    isWithdrawn === false ? -withdrawnCount : 0, text === "no result" ? countUnusableVideos() : 0,
+  ].reduce((sum, count = 0) => sum + count, uploads.filter((upload) => isUpload(upload) && !upload.parameters.retry_of).length)));
   return [
     createFilter("", "", `All ${countImages(summary)}`),
     OUTCOME_GROUPS.map(({ style, text }, index) => (counts[index] || listing.group === text) && createFilter(text, `state.${style}`, `${counts[index]} ${text}`)),
     createNode("button.small", { "aria-pressed": String(listing.isLatestBatch), click: () => selectJobs({ isLatestBatch: !listing.isLatestBatch }) }, "Latest batch"),
     counts[OUTCOME_GROUPS.findIndex(({ style }) => style === "problem")] && createActionButton("Retry all", retryAllJobs, { style: "small.primary" }),
-    getBatch() && summary.findings?.people > 1 && createActionButton("Withdraw all", () => withdrawBatch(getBatch()), { style: "small" }),
+    getBatch() && summary.findings?.people > Math.max(1, withdrawnCount) && createActionButton("Withdraw all", () => withdrawBatch(getBatch()), { style: "small" }),
   ];
 }
 
@@ -144,7 +147,7 @@ function renderScans() {
   render(list,
     createQueueCard(uploads.filter(({ error }) => !error)),
     (!listing.group || listing.group === "no result") && listBatchUploads().filter(({ error }) => error).map(createUploadErrorCard),
-    createVideoUploadCards(),
+    createVideoUploadCards(listing.group),
     listing.group || listing.before ? jobs.map(createJobCard) : insertVideoCards(jobs, createJobCard),
     createPager(listing, showPage));
 }

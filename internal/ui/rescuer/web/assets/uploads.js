@@ -3,7 +3,7 @@
 
 import { Problem, createKey, formatQuery, getErrorText, postUntilAnswered, requestJSON, sleep } from "./api.js";
 import { deleteFile, hasUnsavedFiles, loadFile, saveFile } from "./files.js";
-import { isBatchWithdrawn, isJobOpen, listing, loadJobs, showJob, repeatWithdrawal } from "./jobs.js";
+import { enqueueWithdrawal, isBatchWithdrawn, isJobOpen, listing, loadJobs, showJob } from "./jobs.js";
 import { SavedQueue } from "./queue.js";
 import { onChange, state } from "./state.js";
 import { loadValue, saveValue } from "./storage.js";
@@ -125,7 +125,7 @@ async function postUpload({ key, fileKey, parameters }, signal) {
   const body = await (await loadFile(fileKey))?.arrayBuffer().catch(() => undefined);
   if (!body && !parameters.retry_of) throw new Problem({ status: 410, code: "input_gone", detail: "" });
   const job = await postUntilAnswered(`${state.basePath}/jobs?${formatQuery({ ...parameters, report: !isBatchWithdrawn(parameters.batch) })}`, key, body, { signal, isUpload: true });
-  if (isBatchWithdrawn(parameters.batch)) await repeatWithdrawal(String(parameters.batch)); // an earlier attempt may have asked for a report
+  if (isBatchWithdrawn(parameters.batch)) enqueueWithdrawal(String(parameters.batch)); // an earlier attempt may have asked for a report
   return job;
 }
 

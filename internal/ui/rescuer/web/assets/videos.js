@@ -5,7 +5,7 @@ import { createKey, formatQuery, getErrorText, requestJSON, uploadForm } from ".
 import { askConfirmation } from "./dialog.js";
 import { createNode } from "./dom.js";
 import { formatOffset, formatTime, joinParts } from "./format.js";
-import { isBatchWithdrawn, repeatWithdrawal } from "./jobs.js";
+import { enqueueWithdrawal, getBatch, isBatchWithdrawn, listUnconfirmedWithdrawals, listing } from "./jobs.js";
 import { createVideoPeople } from "./picture.js";
 import { SavedQueue } from "./queue.js";
 import { Poller, onChange, scheduleRender, state } from "./state.js";
@@ -39,7 +39,35 @@ export const isVideoOrTelemetry = (file) => isVideo(file) || TELEMETRY_NAME.test
 /** @param {File} file @param {File} other */
 const hasSameStem = (file, other) => new Set([file, other].map(({ name }) => name.replace(/\.\w+$/, "").toLowerCase())).size === 1;
 
-export const videoPoller = new Poller(() => requestJSON(`${state.basePath}/videos`), (list) => {
+/** @param {Job} job @param {Video} video */
+const isFrameOf = ({ batch, name = "" }, video) => video.batch === batch && name.startsWith(`${video.name}#t=`);
+
+/** Reports whether video has a frame with people whose withdrawal is as given. @param {Video} video @param {boolean} withdrawn */
+async function hasFrameWithPeople(video, withdrawn) {
+  for (let before = ""; before !== undefined;) {
+    const page = await requestJSON(`${state.basePath}/jobs?${formatQuery({ batch: video.batch, finding: "people", withdrawn, before })}`);
+    if (page.jobs.some((/** @type {Job} */ job) => isFrameOf(job, video))) return true;
+    before = page.next_before;
+  }
+  return false;
+}
+
+/** The videos whose frames with people were all withdrawn one by one, as of version. */
+let framewise = { version: "", withdrawnIDs: /** @type {string[]} */ ([]) };
+
+async function loadVideos() {
+  /** @type {{videos: Video[]}} */
+  const list = await requestJSON(`${state.basePath}/videos`);
+  const candidates = list.videos.filter((video) => listing.summary?.withdrawn_count && video.finding === "people" && !video.withdrawn);
+  const version = [listing.summary?.withdrawn_count, getBatch(), ...candidates.map(({ id }) => id)].join();
+  if (version === framewise.version) return list;
+  const withdrawnIDs = [];
+  for (const video of candidates) if (await hasFrameWithPeople(video, true) && !await hasFrameWithPeople(video, false)) withdrawnIDs.push(video.id);
+  framewise = { version, withdrawnIDs };
+  return list;
+}
+
+export const videoPoller = new Poller(loadVideos, (list) => {
   videos = list.videos;
   return videos.some((video) => video.state === "scanning");
 });
@@ -73,12 +101,11 @@ async function sendNextUpload() {
   const { key, parameters } = upload;
   const progress = (activeUpload = { key, sentShare: 0, controller: new AbortController() });
   try {
-    const wasWithdrawn = isBatchWithdrawn(parameters.batch);
-    const video = await uploadForm(`${state.basePath}/videos?${formatQuery({ ...parameters, report: !wasWithdrawn })}`, key, forms.get(key), progress.controller.signal, (sentShare) => {
+    const video = await uploadForm(`${state.basePath}/videos?${formatQuery({ ...parameters, report: !isBatchWithdrawn(parameters.batch) })}`, key, forms.get(key), progress.controller.signal, (sentShare) => {
       progress.sentShare = sentShare;
       scheduleRender();
     });
-    if (!wasWithdrawn && isBatchWithdrawn(parameters.batch)) await repeatWithdrawal(String(parameters.batch));
+    if (isBatchWithdrawn(parameters.batch)) enqueueWithdrawal(String(parameters.batch));
     videos = [video, ...videos.filter(({ id }) => id !== video.id)];
     endUpload(key);
   } catch (error) {
@@ -117,7 +144,7 @@ function createProgress(video) {
 }
 
 /** @param {Video} video */
-const isWithdrawn = (video) => video.finding === "people" && (video.withdrawn || isBatchWithdrawn(video.batch));
+const isWithdrawn = (video) => video.finding === "people" && !listUnconfirmedWithdrawals().some(({ batch }) => batch === video.batch) && (video.withdrawn || framewise.withdrawnIDs.includes(video.id));
 
 /** @param {Video} video */
 function createOutcome(video) {
@@ -143,14 +170,30 @@ function createVideoCard(video) {
     video.state === "scanning" ? createProgress(video) : createOutcome(video));
 }
 
-export const createVideoUploadCards = () => listUploads().map(createUploadCard);
+/** @param {unknown} batch */
+const isListed = (batch) => !getBatch() || batch === getBatch();
+const listBatchVideos = () => videos.filter(({ batch }) => isListed(batch));
+/** Returns the uploads that failed, and the videos without a scanned frame. No job stands for them. */
+const listUnusable = () => ({
+  failedUploads: listUploads().filter(({ key, parameters }) => isListed(parameters.batch) && !forms.has(key)),
+  unreadVideos: listBatchVideos().filter((video) => video.state === "finished" && !video.result),
+});
+export const countUnusableVideos = () => Object.values(listUnusable()).flat().length;
+
+/** Returns the cards of the waiting uploads, and those that group selects unless insertVideoCards has them. @param {string} group */
+export function createVideoUploadCards(group) {
+  const { failedUploads, unreadVideos } = listUnusable();
+  return [
+    listUploads().filter((upload) => forms.has(upload.key) || (!group || group === "no result") && failedUploads.includes(upload)).map(createUploadCard),
+    group === "no result" && unreadVideos.map(createVideoCard),
+  ];
+}
 
 /** Returns the cards of the videos and of jobs, newest first, but each video above its frames. @param {Job[]} jobs @param {(job: Job) => VirtualNode} createJobCard */
 export function insertVideoCards(jobs, createJobCard) {
-  /** @param {Job} job */
-  const findVideo = ({ batch, name = "" }) => videos.find((video) => video.batch === batch && name.startsWith(`${video.name}#t=`));
+  const findVideo = (/** @type {Job} */ job) => videos.find((video) => isFrameOf(job, video));
   return [
-    ...videos.map((video) => ({ time: video.state === "scanning" ? Number.MAX_VALUE : Date.parse(video.submitted_at), card: createVideoCard(video) })),
+    ...listBatchVideos().map((video) => ({ time: video.state === "scanning" ? Number.MAX_VALUE : Date.parse(video.submitted_at), card: createVideoCard(video) })),
     ...jobs.map((job) => ({ time: Date.parse((findVideo(job) ?? job).submitted_at), card: createJobCard(job) })),
   ].sort((a, b) => (videos.length ? b.time - a.time : 0)).map(({ card }) => card);
 }
