@@ -147,5 +147,5 @@ test("counts the refusals of an outage against the scans on time", async () => {
     const { recent_job_count: count, on_time_job_count: onTimeCount } = await swarm.request("/v1/console/map");
     return count - onTimeCount >= refused;
   });
-  await expectText(post.locator("#on-time-summary"), /^(\d|[1-4]\d)%$/);
+  await expectText(post.locator("#on-time-summary"), /^(\d|[1-4]\d)% of \d+$/);
 });
