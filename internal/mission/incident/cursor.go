@@ -10,7 +10,8 @@ func hasSameContent(previous, current *fold.Incident) bool {
 	compared := *current
 	compared.Position, compared.At, compared.PositionSource, compared.PositionAt = previous.Position, previous.At, previous.PositionSource, previous.PositionAt
 	compared.SenderPosition, compared.TrackedAt, compared.Briefing, compared.Detail = previous.SenderPosition, previous.TrackedAt, previous.Briefing, previous.Detail
-	if len(previous.ListValidSightings()) == len(current.ListValidSightings()) { // a copy of a report only replaces its pictures
+	compared.MaydayReaders, compared.MarkerEdits = current.MaydayReaders, current.MarkerEdits // a part that a person may now read is news
+	if len(previous.ListValidSightings()) == len(current.ListValidSightings()) {              // a copy of a report only replaces its pictures
 		compared.Sightings, compared.HasThumbnail = previous.Sightings, previous.HasThumbnail
 	}
 	return isSameIncident(previous, &compared)

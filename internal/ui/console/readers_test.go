@@ -10,6 +10,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/mission/event"
 	"github.com/vuhara/swarmnet/internal/mission/fold"
 	"github.com/vuhara/swarmnet/internal/mission/incident"
+	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 )
 
 // requireReaders checks which of the owner and the phones Ana and Ben of p read text.
@@ -137,5 +138,35 @@ func TestReplacementLearnsACallsignWhosePairingEventIsLost(t *testing.T) {
 		})
 		m.deliverAll()
 		p.applyChange(func() { assert.Equal(t, map[string]bool{"Ana": true, "Ben": true}, isReserved) })
+	})
+}
+
+func TestKnownIssueOutdatedPostSendsAPrivateTextToAFormerMember(t *testing.T) {
+	knownissue.Expect(t, "a post that has not heard of a move addresses the members that it knows")
+	runMission(t, func(m *mission) {
+		m.moveRescuer(2, "south")
+		outdatedRoster := m.nodes[0].GetRoster()
+		m.moveRescuer(2, "east")
+		m.nodes[0].laterRoster.Store(outdatedRoster)
+		m.assignNewIncident(client.Mayday{Text: privateText}, client.AddressCommandPost, "team:south")
+		m.requireTextNotSent(m.nodes[2], privateText)
+	})
+}
+
+func TestKnownIssueSamePersonContinuesTheWrongHolder(t *testing.T) {
+	knownissue.Expect(t, "same_person continues the only holder of a callsign that the log knows")
+	runMission(t, func(m *mission) {
+		p := m.nodes[1]
+		p.applyChange(func() { p.phonePersonID = 7 })
+		id := m.send(p, "Ana", client.Mayday{Position: getPositionEast(100, 0)}, allHands)
+		m.deliverAll()
+		for _, personID := range []uint64{9, event.UnidentifiedPerson} { // the second holder's pairing is lost with its disk
+			m.eraseDisk(p)
+			p.applyChange(func() { p.phonePersonID = personID })
+		}
+		m.deliverAll()
+		m.send(p, "Ana", client.Mayday{Position: getPositionEast(900, 0)}, allHands)
+		m.deliverAll()
+		require.Equal(t, getPositionEast(100, 0), m.nodes[0].listIncidents("message_id=" + id)[0].Position)
 	})
 }
