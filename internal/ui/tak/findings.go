@@ -32,9 +32,10 @@ const (
 	findingUIDPrefix = "survivor-"
 	// stateWriteTimeout bounds how long a stalled disk delays the device's other events.
 	stateWriteTimeout = 500 * time.Millisecond
-	// findingStateName identifies the uidHistory in the handheld's store.
-	findingStateName   = "tak-findings"
-	maxRememberedCount = 5 * maxFindingMarkers
+	// findingStateName and chatFindingStateName identify each uidHistory in the handheld's store.
+	findingStateName     = "tak-findings"
+	chatFindingStateName = "tak-chat-findings"
+	maxRememberedCount   = 5 * maxFindingMarkers
 )
 
 // uidHistory remembers the survivor markers that were sent to any device, across restarts. TAK keeps a marker
@@ -45,11 +46,11 @@ type uidHistory struct {
 }
 
 // addUIDs returns all remembered UIDs, once those of current are on disk or that has failed.
-func (h *uidHistory) addUIDs(ctx context.Context, handheld service.User, current map[string]client.Marker) ([]string, error) {
+func (h *uidHistory) addUIDs(ctx context.Context, handheld service.User, stateName string, current map[string]client.Marker) ([]string, error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.uids == nil {
-		saved, err := handheld.Records.LoadState(ctx, findingStateName)
+		saved, err := handheld.Records.LoadState(ctx, stateName)
 		if err != nil {
 			return nil, err
 		}
@@ -62,7 +63,7 @@ func (h *uidHistory) addUIDs(ctx context.Context, handheld service.User, current
 		saved, _ := json.Marshal(h.uids) // strings always encode
 		writeCtx, cancel := context.WithTimeout(ctx, stateWriteTimeout)
 		defer cancel()
-		_ = handheld.Records.WriteState(writeCtx, findingStateName, saved) // a marker is worth more than its later deletion
+		_ = handheld.Records.WriteState(writeCtx, stateName, saved) // a marker is worth more than its later deletion
 	}
 	return h.uids, nil
 }
@@ -91,7 +92,7 @@ func (m *mapState) sendFindings(ctx context.Context) error {
 			events = append(events, newMarker(record.GetContact(s.handheld.GetRoster()), &marker, time.Now()))
 		}
 	}
-	rememberedUIDs, err := s.findingUIDs.addUIDs(ctx, s.handheld, current)
+	rememberedUIDs, err := s.findingUIDs.addUIDs(ctx, s.handheld, findingStateName, current)
 	if m.findings != nil {
 		rememberedUIDs = slices.Sorted(maps.Keys(m.findings))
 	}
@@ -121,7 +122,10 @@ func (m *mapState) sendUnlocatedFindings(ctx context.Context) error {
 		Order: incident.OrderProbability, Group: incident.GroupBatch, Limit: maxUnlocatedFindings,
 	}
 	err := m.sendFindingChat(ctx, query)
-	if query.Status = incident.StatusEnded; err == nil && m.isConnected {
+	if query.Status = incident.StatusEnded; !m.isConnected {
+		query.Order, query.Group, query.Limit = "", "", client.MaxPageLimit
+	}
+	if err == nil {
 		err = m.sendFindingChat(ctx, query)
 	}
 	return err
@@ -130,6 +134,20 @@ func (m *mapState) sendUnlocatedFindings(ctx context.Context) error {
 func (m *mapState) sendFindingChat(ctx context.Context, query incident.Query) error {
 	s := m.session
 	list, err := s.incidents.ListIncidents(ctx, query)
+	if err != nil || len(list.Incidents) == 0 {
+		return err
+	}
+	opened := map[string]client.Marker{}
+	for _, record := range list.Incidents {
+		if record.IsOpen() {
+			opened[record.ID] = client.Marker{UID: record.ID}
+		}
+	}
+	sentIDs, err := s.chatFindingIDs.addUIDs(ctx, s.handheld, chatFindingStateName, opened)
+	if query.Status == incident.StatusEnded && !m.isConnected { // a new connection needs only the ends of what a device has had
+		list.Incidents = slices.DeleteFunc(list.Incidents, func(record *fold.Incident) bool { return !slices.Contains(sentIDs, record.ID) })
+		list.MatchCount = len(list.Incidents)
+	}
 	for _, record := range slices.Backward(list.Incidents) {
 		id, text, sender := record.ID, describeFinding(record), record.GetContact(s.handheld.GetRoster())
 		if record.State == fold.StateWithdrawn {

@@ -49,6 +49,7 @@ type Gateway struct {
 	listener               *httpserver.Listener
 	alerts                 alertSet
 	findingUIDs            uidHistory
+	chatFindingIDs         uidHistory // of the findings that were sent as chat
 	listInterfaceAddresses func() ([]net.Addr, error)
 
 	clients     ordered.Map[*httpserver.Connection, struct{}] // least recently active first

@@ -190,7 +190,7 @@ func newMarker(sender roster.Contact, marker *client.Marker, at time.Time) *even
 	if markerType == typeCasevac {
 		setCasevacDetail(&outgoing.Detail, marker)
 	}
-	if !marker.StaleAt.IsZero() {
+	if isOverdueRequest := markerType == typeCasevac && marker.StaleAt.Before(at); !marker.StaleAt.IsZero() && !isOverdueRequest { // a request is open until it is deleted
 		outgoing.Stale = formatTime(marker.StaleAt)
 		if marker.StaleAt.Before(at) { // start must not follow stale, and TAK would keep an archived marker
 			outgoing.Start, outgoing.Detail.Archive = outgoing.Stale, nil

@@ -44,12 +44,13 @@ type device struct{ uid, teamColor string }
 
 // session is one TAK connection.
 type session struct {
-	handheld    service.User
-	incidents   *incident.Log
-	alerts      *alertSet
-	findingUIDs *uidHistory
-	connection  net.Conn
-	logger      *slog.Logger
+	handheld       service.User
+	incidents      *incident.Log
+	alerts         *alertSet
+	findingUIDs    *uidHistory
+	chatFindingIDs *uidHistory
+	connection     net.Conn
+	logger         *slog.Logger
 
 	device     atomic.Pointer[device]
 	identified chan struct{} // closed by the first position event
@@ -82,7 +83,7 @@ type session struct {
 
 func newSession(g *Gateway, connection net.Conn, socket *countingSocket, logger *slog.Logger) *session {
 	s := &session{
-		handheld: service.User{Handheld: g.config.Handheld}, incidents: g.config.Incidents, alerts: &g.alerts, findingUIDs: &g.findingUIDs,
+		handheld: service.User{Handheld: g.config.Handheld}, incidents: g.config.Incidents, alerts: &g.alerts, findingUIDs: &g.findingUIDs, chatFindingIDs: &g.chatFindingIDs,
 		connection: connection, receipts: receiptTracker{socket: socket}, logger: logger, identified: make(chan struct{}), sends: make(chan pendingSend, maxPendingSends),
 		anonymousID: rand.Text(), changedFindings: make(chan string, maxFindingMarkers),
 		announcements: map[string]announcement{}, relayed: map[string]relayedContent{}, refused: map[string]bool{},
