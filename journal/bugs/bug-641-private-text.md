@@ -16,6 +16,7 @@ Seven other paths showed a text to the other persons of a shared handheld, or to
 **Options.** Storing the handheld's teams with each event would decide former teams exactly, but says nothing about stored events, and a repair would give a restored disk another answer.
 The rule that was chosen errs toward fewer readers: a root that came by repair, and is also assigned to one person, is lost to the handheld's other persons when it leaves the team.
 My first version raised no cursor when a hidden sighting became readable, which seed 4 of `TestRandomHistoriesWithTasksConverge` found.
+It also let a replaced edit of a marker add readers, so the stored incident differed from the fold in history 641040, one of 50 new ones.
 
 **Cost.** A former team mate learns a finding's status from its next repair, and not from a message. A stored incident has the optional field `marker_edits`, and `mayday_readers` has further keys. No packet changes.
 

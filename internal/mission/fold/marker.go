@@ -67,6 +67,7 @@ func (i *Incident) setEdit(edit MarkerEdit) {
 // foldMarker returns the latest of edits. A deleted marker keeps the content of the edit before. A marker stays visible
 // to everybody who got any of its edits, with the content of the latest one that each may read.
 func (f *folder) foldMarker(edits []*event.Record) *Incident {
+	edits = omitReplacedEdits(edits)
 	latest := getLast(edits)
 	shown := latest
 	for _, edit := range edits {
@@ -91,4 +92,18 @@ func (f *folder) foldMarker(edits []*event.Record) *Incident {
 		}
 	}
 	return record
+}
+
+// omitReplacedEdits keeps the highest edit of each event.Register, as a replica's links do. After a team move, a replaced
+// edit may have more readers than its successor, and the result must not depend on whether it is present.
+func omitReplacedEdits(edits []*event.Record) (kept []*event.Record) {
+	for _, edit := range slices.Backward(edits) {
+		if !edit.Has(event.Register) || !slices.ContainsFunc(kept, func(later *event.Record) bool {
+			return later.Traits == edit.Traits && later.PersonID == edit.PersonID && slices.Equal(later.Scopes, edit.Scopes) && slices.Equal(later.Names, edit.Names)
+		}) {
+			kept = append(kept, edit)
+		}
+	}
+	slices.Reverse(kept)
+	return kept
 }

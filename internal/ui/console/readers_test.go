@@ -170,3 +170,18 @@ func TestKnownIssueSamePersonContinuesTheWrongHolder(t *testing.T) {
 		require.Equal(t, getPositionEast(100, 0), m.nodes[0].listIncidents("message_id=" + id)[0].Position)
 	})
 }
+
+func TestReplacedEditOfAMarkerAddsNoReader(t *testing.T) {
+	runMission(t, func(m *mission) {
+		p, marker := m.nodes[3], client.Marker{UID: "store", Position: getPositionEast(10, 0)}
+		m.moveRescuer(2, "south")
+		firstID := m.send(p, "", marker, "team:south")
+		m.moveRescuer(3, "east")
+		ids := event.ParseIDs(firstID, m.send(p, "", marker, "team:south"))
+		m.deliverAll()
+		records, err := p.ReadEvents(t.Context(), ids)
+		require.NoError(t, err)
+		require.Len(t, records, 2)
+		require.Equal(t, []string{""}, fold.Fold(fold.NewViewpoint(p.GetRoster(), p.self), records)[0].Readers)
+	})
+}
