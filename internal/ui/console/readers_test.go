@@ -179,7 +179,7 @@ func TestReplacedEditOfAMarkerAddsNoReader(t *testing.T) {
 		m.moveRescuer(3, "east")
 		ids := event.ParseIDs(firstID, m.send(p, "", marker, "team:south"))
 		m.deliverAll()
-		records, err := p.ReadEvents(t.Context(), ids)
+		records, err := p.ReadEvents(m.t.Context(), ids)
 		require.NoError(t, err)
 		require.Len(t, records, 2)
 		require.Equal(t, []string{""}, fold.Fold(fold.NewViewpoint(p.GetRoster(), p.self), records)[0].Readers)
