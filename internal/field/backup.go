@@ -51,7 +51,7 @@ func (p *process) openStore(config Config, id mesh.NodeID) (*store.Engine, error
 
 // getDroneRoutes returns the operations that a drone adds to its monitor. Without the token file it has none.
 func (p *process) getDroneRoutes(tokenFile string) map[string]http.Handler {
-	token, err := api.LoadOrCreateToken(tokenFile)
+	token, err := p.loadToken(tokenFile)
 	if err != nil {
 		p.logger.Warn("this drone serves no backup", "error", err.Error())
 		return nil
