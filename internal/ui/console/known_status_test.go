@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/mission/fold"
 	"github.com/vuhara/swarmnet/internal/mission/incident"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/store"
@@ -216,5 +218,42 @@ func TestKnownIssuePostCannotActWhileItsLogCannotLoad(t *testing.T) {
 		defer cancel()
 		_, err := post.log.Respond(ctx, incident.ResponseRequest{Incident: id, Status: client.ResponseAcknowledged}, "")
 		require.NoError(m.t, err, "the post cannot acknowledge the mayday")
+	})
+}
+
+func TestKnownIssueReplacementSendsNoPositionsForAnInheritedMayday(t *testing.T) {
+	knownissue.Expect(t, "a handheld reports movements only for its own maydays")
+	runMission(t, func(m *mission) {
+		id := m.send(m.nodes[1], "", client.Mayday{Position: getPositionEast(100, 0)}, allHands)
+		m.deliverAll()
+		m.respond(m.nodes[0], id, client.ResponseAssigned, "h3")
+		moveTo := func(sender *commandPost, eastM float64) {
+			sender.applyChange(func() { sender.ownPosition = getPositionEast(eastM, 0) })
+			m.deliverAll()
+		}
+		moveTo(m.nodes[1], 100)
+		moveTo(m.nodes[1], 400)
+		m.requireDestination(400)
+		replacement := m.replaceHandheld(m.nodes[1])
+		moveTo(replacement, 400)
+		moveTo(replacement, 700)
+		m.requireDestination(700)
+	})
+}
+
+func TestKnownIssueSplitOfAFinishedSectorLosesItsState(t *testing.T) {
+	knownissue.Expect(t, "the cells of a sector do not inherit its finished task")
+	runMission(t, func(m *mission) {
+		post := m.nodes[0]
+		id := postJSON[sectorChange](post, "sectors", map[string]any{"outline": newSquare(0)}, http.StatusOK).IDs[0]
+		task := postJSON[fold.Task](post, "tasks", incident.TaskRequest{Incident: id, Assignee: "h1"}, http.StatusOK)
+		for _, state := range []fold.TaskState{fold.TaskDone, fold.TaskReleased} {
+			postJSON[any](post, "tasks/"+task.ID, incident.TaskAnswer{State: state}, http.StatusOK)
+		}
+		state, _ := post.getShiftReport()
+		require.Contains(m.t, state, "h1: done")
+		postJSON[any](post, "sector-grids", map[string]any{"sector": id, "cell_m": 100}, http.StatusOK)
+		state, _ = post.getShiftReport()
+		require.Zero(m.t, strings.Count(state, "never assigned"), "number of cells that read as never assigned")
 	})
 }

@@ -151,3 +151,15 @@ func TestKnownIssueArchivedMarkerReachesALateDeviceExpired(t *testing.T) {
 	require.Len(t, markers, 1)
 	require.NotNil(t, markers[0].Detail.Archive, "the marker is no longer archived")
 }
+
+func TestKnownIssueEmergencyOmitsThePhonesLastFix(t *testing.T) {
+	knownissue.Expect(t, "the emergency of a phone without a fix has only its handheld's position")
+	t.Parallel()
+	swarm := inprocess.Start(t, inprocess.Options{})
+	sendPayload(t, swarm, client.Mayday{
+		Position: &client.Position{Latitude: 10, Longitude: 20}, PositionSource: client.PositionSourcePairedHandheld,
+		SenderStart: &client.Position{Latitude: 10.0123, Longitude: 20},
+	})
+	emergency := connectDevice(t, startGateway(t, swarm, inprocess.Alpha1), "first").expectEvent(typeEmergency)
+	require.Contains(t, emergency.Point.Latitude+" "+emergency.Detail.Remarks.value.Text, "10.0123")
+}
