@@ -37,11 +37,14 @@ func (r *receiver) recordProgress(current *arrival) {
 	}
 }
 
-// countBlockedTime adds elapsed to the arrivals of one stream whose predecessor no holder offers.
+// countBlockedTime adds elapsed to the arrivals of one stream whose predecessor no holder offers, or cannot be opened.
 func (r *receiver) countBlockedTime(arrivals []*arrival, elapsed time.Duration) {
 	hasInquired := false
 	for _, current := range arrivals {
-		if !r.hasCoverage() || r.isNext(current) || r.arrivals.findArrival(current.predecessor) != nil {
+		if !r.hasCoverage() || r.isNext(current) {
+			continue
+		}
+		if offered := r.arrivals.findArrival(current.predecessor); offered != nil && !offered.lacksGroupKey {
 			continue
 		}
 		lowest, hasProgress := r.lowestTaken[current.id.Sender.ID]
@@ -60,8 +63,10 @@ func (r *receiver) countBlockedTime(arrivals []*arrival, elapsed time.Duration) 
 	}
 }
 
+// inquireAtSender sends nothing while this handheld lacks the latest group key. The sender would confirm a predecessor that
+// this handheld cannot open, for as long as the key is missing.
 func (r *receiver) inquireAtSender(blocked *arrival) {
-	if sender := blocked.id.Sender.ID; sender != r.Self.ID {
+	if sender := blocked.id.Sender.ID; sender != r.Self.ID && !r.keyring.IsGroupKeyOutdated() {
 		r.Counters["message_inquiries"]++
 		inquiry := blocked.buildReply(verdictBlocked)
 		inquiry.predecessor = blocked.predecessor

@@ -3,12 +3,14 @@ package message
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/identity"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
 )
 
@@ -30,6 +32,42 @@ func TestMessageIsEarlyOnlyOnceTheSenderOfItsQueuedPredecessorIsGone(t *testing.
 		}
 		s.Run(blockedTimeout + 2*time.Second)
 		require.Equal(t, expected, s.readBodies(1))
+	}
+}
+
+func TestPredecessorWithoutItsGroupKeyHidesLaterMessagesOnlyForTheTimeout(t *testing.T) {
+	const handheldCount, revokedIndex = maxSealedSlots + 3, maxSealedSlots + 2
+	var largeTeam []int
+	for index := 1; index < revokedIndex; index++ {
+		largeTeam = append(largeTeam, index)
+	}
+	for name, recipientIndexes := range map[string][]int{"all hands": nil, "large team": largeTeam} {
+		s := newSwarm(t, 1, 2, handheldCount)
+		for index := 2; index < handheldCount; index++ {
+			s.handhelds[index].Crash()
+		}
+		sender, recipient := s.handhelds[0].sender.port, s.handhelds[1].sender.port
+		s.applyRevocation(revokedIndex, sender, recipient)
+		applyKeys := func(node *port, members ...identity.Certificate) {
+			tables, err := s.mission.Authority.RotateGroupKey(1, members)
+			require.NoError(t, err)
+			for _, table := range tables {
+				_, err = node.keyring.ApplyBulletin(table)
+				require.NoError(t, err)
+			}
+		}
+		members := slices.Collect(sender.keyring.All())
+		applyKeys(sender, members...)
+		applyKeys(recipient, slices.DeleteFunc(slices.Clone(members), func(member identity.Certificate) bool { return member.ID == recipient.Self.ID })...)
+		require.True(t, recipient.keyring.IsGroupKeyOutdated())
+		s.sendText(0, "first notice", recipientIndexes...)
+		s.sendText(0, "second notice", recipientIndexes...)
+		s.sendText(0, "order", 1)
+		s.Run(blockedTimeout + 15*time.Second)
+		require.Equal(t, []string{"order (early)"}, s.readBodies(1), name)
+		applyKeys(recipient, members...)
+		s.Run(blockedTimeout)
+		require.Subset(t, s.readBodies(1), []string{"first notice", "second notice"}, name)
 	}
 }
 

@@ -67,6 +67,9 @@ func (r *receiver) takeEnvelope(origin replyTarget, e *envelope, offered offer, 
 		return nil
 	}
 	plaintext, err := r.unsealEnvelope(e, own)
+	if announced := r.arrivals.findArrival(e.id); announced != nil {
+		announced.lacksGroupKey = err != nil && e.hasAudience() && r.keyring.IsGroupKeyOutdated()
+	}
 	reader, delivery := wire.NewReader(plaintext), Delivery{ID: e.id}
 	delivery.Content, delivery.SentAt = readContent(reader)
 	if e.hasShortSeal {
@@ -120,7 +123,7 @@ func (r *receiver) acceptStream(sender mesh.Peer, arrivals []*arrival) {
 			r.listPrecedingEntries(current) && (r.reserveSpace(current, 0) || r.inbox.chargeAllowances(&current.delivery, current.sizeBytes)) {
 			r.appendArrival(current)
 		}
-		isEarlierOffered = isEarlierOffered || current.holder.IsDrone() && !r.inbox.contains(current.id) && r.isNext(current)
+		isEarlierOffered = isEarlierOffered || current.holder.IsDrone() && !current.lacksGroupKey && !r.inbox.contains(current.id) && r.isNext(current)
 	}
 	remaining := arrivals[:0]
 	for _, current := range arrivals {

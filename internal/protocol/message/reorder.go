@@ -27,6 +27,7 @@ type arrival struct {
 	isReceived        bool
 	wasAnnounced      bool
 	hasRepeat         bool          // the inbox is known to have a synced repeat of it
+	lacksGroupKey     bool          // its latest delivery could not be opened, so the later ones do not wait for it
 	sealedPredecessor ID            // that the envelope names
 	spanStart         uint64        // that the envelope states
 	blockedTime       time.Duration // see countBlockedTime
