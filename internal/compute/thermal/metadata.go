@@ -189,6 +189,9 @@ func (m *metadata) getCaptureTime() CaptureTime {
 // describeFrame sets the frame's cameras and CaptureTime.
 func (m *metadata) describeFrame(frame *Frame) {
 	frame.CaptureTime, frame.HasAmbiguousPosition = m.getCaptureTime(), m.position == nil && m.lacksHemisphere
+	if m.values[VideoGapProperty] != "" {
+		frame.MissWarning = "a frame lies in a gap of its video, so its picture may not show the ground"
+	}
 	switch camera := m.getCamera(frame); {
 	case m.position != nil:
 		camera.Position, frame.Camera = *m.position, camera

@@ -18,6 +18,8 @@ const (
 
 	// UnverifiedSubtitlesProperty is the XMP property of a video's frame whose position comes from a file that may be of another recording.
 	UnverifiedSubtitlesProperty = "UnverifiedSubtitles"
+	// VideoGapProperty is the XMP property of a video's frame that may not show the ground.
+	VideoGapProperty = "VideoGap"
 
 	reasonHeading   = "the gimbal's yaw differs from the aircraft's heading, so the camera was turned or its compass is off"
 	reasonLaser     = "the laser's target is not where the camera's position and angles put it"

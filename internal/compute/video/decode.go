@@ -19,7 +19,10 @@ import (
 
 const (
 	// clipFilter keeps the frames of a clip at sampleInterval. Reader does that for a stream, whose frames may arrive in bursts.
-	clipFilter = `select='isnan(prev_selected_t)+gte(abs(t-prev_selected_t),%v)',`
+	clipFilter     = `select='isnan(prev_selected_t)+gte(abs(t-prev_selected_t),%v)',`
+	rtpLossWarning = "RTP: missed"
+	// frameTypeFilter logs the type of each frame of an RTSP stream.
+	frameTypeFilter = "showinfo=checksum=0,"
 	// timestampFilter prints each frame's timestamp in milliseconds to standard error, in order with the decoder's errors.
 	// It then renumbers the frames, because the muxer rejects equal timestamps.
 	timestampFilter = `settb=1/1000,metadata=add:key=sampled:value=1,metadata=print:key=sampled:direct=1:file='pipe\:2',setpts=100*N/TB`
@@ -27,10 +30,11 @@ const (
 
 var (
 	timestampPattern = regexp.MustCompile(`frame:(\d+) +pts:(\S+) +pts_time:\S+\s*$`)
+	frameTypePattern = regexp.MustCompile(` iskey:([01]) type:(.)`)
 	levelPattern     = regexp.MustCompile(`\[(info|warning|error|fatal|panic)\] `)
 	trackPattern     = regexp.MustCompile(`^\[info\] +Stream #0:\d+\S*: Video: `)
 	// damageWarningPattern matches the warnings that mean a concealed, skipped or lost part of a frame.
-	damageWarningPattern = regexp.MustCompile(`corrupt decoded frame|Error parsing NAL unit|undecodable NALU|RTP: missed`)
+	damageWarningPattern = regexp.MustCompile(`corrupt decoded frame|Error parsing NAL unit|undecodable NALU|` + rtpLossWarning)
 )
 
 // sample is a decoded frame.
@@ -42,6 +46,10 @@ type sample struct {
 	lag time.Duration
 	// followsError is set if ffmpeg reported an error since the previous sample.
 	followsError bool
+	// followsLoss is set if that error, or a later one, is a missing RTP packet.
+	followsLoss bool
+	// isKey and isIntra are set only for an RTSP stream. A frame with isIntra refers to no other, and none after one with isKey to an earlier one.
+	isKey, isIntra bool
 	// isRescaled is set from the first change of the frame size or pixel format on. ffmpeg converts such frames to the
 	// size of the first, in which a person may be too small.
 	isRescaled bool
@@ -59,6 +67,9 @@ func decodeSamples(ctx context.Context, source string, hasCounts bool, visit fun
 	filter, pixelFormat, logLevel := timestampFilter, "yuvj420p", "info" // only this level lists a stream's tracks
 	if !IsStream(source) {
 		filter, logLevel = fmt.Sprintf(clipFilter, sampleInterval.Seconds())+filter, "warning"
+	}
+	if IsRTSP(source) {
+		filter = frameTypeFilter + filter
 	}
 	if hasCounts {
 		pixelFormat = "gray16le"
@@ -130,6 +141,7 @@ func decodeSamples(ctx context.Context, source string, hasCounts bool, visit fun
 // readLog sends a sample without a picture for each timestamp. It returns the first error message after the last one.
 func readLog(log io.Reader, announced chan<- sample) (message string) {
 	formatCount, trackCount, isInputListed, isError := 0, 0, false, true
+	var isKey, isIntra, followsLoss bool
 	for reader := bufio.NewReader(log); ; {
 		line, err := reader.ReadString('\n')
 		if match := timestampPattern.FindStringSubmatch(line); match != nil {
@@ -137,12 +149,19 @@ func readLog(log io.Reader, announced chan<- sample) (message string) {
 				formatCount++
 			}
 			milliseconds, parseErr := strconv.ParseInt(match[2], 10, 64)
-			announced <- sample{timestamp: time.Duration(milliseconds) * time.Millisecond, decodedAt: time.Now(), followsError: message != "" || parseErr != nil, isRescaled: formatCount > 1, trackCount: trackCount}
-			message = ""
+			announced <- sample{
+				timestamp: time.Duration(milliseconds) * time.Millisecond, decodedAt: time.Now(), followsError: message != "" || parseErr != nil,
+				followsLoss: followsLoss, isKey: isKey, isIntra: isIntra, isRescaled: formatCount > 1, trackCount: trackCount,
+			}
+			message, isKey, isIntra, followsLoss = "", false, false, false
 		} else if !strings.HasSuffix(line, "sampled=1\n") {
 			if level := levelPattern.FindStringSubmatch(line); level != nil { // another line continues the previous one
 				isError = level[1] != "warning" && level[1] != "info"
 			}
+			if frameType := frameTypePattern.FindStringSubmatch(line); frameType != nil {
+				isKey, isIntra = frameType[1] == "1", frameType[1] == "1" || frameType[2] == "I"
+			}
+			followsLoss = followsLoss || strings.Contains(line, rtpLossWarning)
 			isInputListed = isInputListed || strings.Contains(line, "Stream mapping:")
 			if !isInputListed && trackPattern.MatchString(line) {
 				trackCount++

@@ -38,6 +38,8 @@ type Frame struct {
 	ReceivedAt time.Time
 	// MaxDelay is how long a stall or a slow link may have held back a stream's frame before ReceivedAt.
 	MaxDelay time.Duration
+	// IsFrozen is set if the picture is older than the frame, so that the pose at the time of the frame does not describe it.
+	IsFrozen bool
 	// JPEG has a clip's telemetry as XMP.
 	JPEG []byte
 	// ClipDuration is zero if it is unknown.
@@ -98,6 +100,10 @@ type Reader struct {
 	clock            streamClock
 	latest, selected view
 	latestPicture    *image.YCbCr
+	isLatestImpaired bool
+	damageEnd        time.Duration // of the errors that a clip's decoder has reported
+	integrity        streamIntegrity
+	freeze           freezeDetector
 }
 
 // ReadFrames returns the video's duration after the last call of OnFrame. The error of a stream is never nil.
@@ -153,6 +159,11 @@ func (r *Reader) addSample(next sample) {
 		}
 		offset, playTime = r.clock.offset, r.clock.playTime
 		next.followsError = next.followsError && r.latestPicture != nil // a stream is joined between two key frames
+		if IsRTSP(r.Source) && !r.integrity.addSample(next, playTime) {
+			return
+		}
+	} else if next.followsError {
+		r.damageEnd = max(r.damageEnd, r.clip.findDamageEnd(offset))
 	}
 	switch {
 	case next.isRescaled:
@@ -161,12 +172,14 @@ func (r *Reader) addSample(next sample) {
 		r.OnGap(newGap(previousOffset, r.clip.findDamageEnd(offset), reasonDamaged))
 	case offset-previousOffset > maxFrameInterval:
 		r.OnGap(newGap(previousOffset, offset, "the video has no frames"))
+	case r.integrity.isDamaged:
+		r.OnGap(newGap(previousOffset, offset, reasonDamaged))
 	case next.isClipped:
 		r.OnGap(newGap(previousOffset, offset, reasonClipped))
 	case next.trackCount > 1:
 		r.OnGap(newGap(previousOffset, offset, fmt.Sprintf("the stream has %d video tracks, and only the first is read", next.trackCount)))
 	}
-	r.latestPicture = next.picture
+	r.latestPicture, r.isLatestImpaired = next.picture, r.isImpaired(next, offset)
 	if r.isStream && r.latest.detail != nil && playTime-r.latest.playTime < sampleInterval {
 		return
 	}
@@ -176,6 +189,7 @@ func (r *Reader) addSample(next sample) {
 	}
 	means := computeMeans(next.picture)
 	r.latest = view{offset, playTime, means.computeDetail(), means.computeTexture(), camera}
+	r.checkFreeze(means)
 	if r.latest.needsScan(r.selected) || r.requiredOffsets[RoundOffset(offset)] {
 		r.selectLatest()
 	}
@@ -196,7 +210,14 @@ func (r *Reader) selectLatest() {
 	frame.pixelDigest = sha256.Sum256(r.latestPicture.Y)
 	captured := r.clip.telemetry.findCapture(frame.Offset)
 	captured.isUnverified = r.clip.isUnverified
-	frame.JPEG, r.selected = encodeJPEG(r.latestPicture, captured), r.latest
+	if frame.IsFrozen = r.freeze.isFrozen; frame.IsFrozen && captured.camera != nil {
+		captured.camera = &thermal.Camera{Position: captured.camera.Position}
+	}
+	var flagNames []string
+	if r.isLatestImpaired || frame.IsFrozen {
+		flagNames = append(flagNames, thermal.VideoGapProperty)
+	}
+	frame.JPEG, r.selected = encodeJPEG(r.latestPicture, captured.formatXMP(flagNames...)), r.latest
 	if r.isStream && len(r.queue) == cap(r.queue) {
 		r.OnGap(newGap(frame.PreviousOffset, frame.Offset, "the scans are slower than the stream"))
 		return
@@ -204,11 +225,11 @@ func (r *Reader) selectLatest() {
 	r.queue <- frame
 }
 
-func encodeJPEG(picture image.Image, captured capture) []byte {
+func encodeJPEG(picture image.Image, xmp string) []byte {
 	var encoded bytes.Buffer
 	_ = jpeg.Encode(&encoded, picture, &jpeg.Options{Quality: jpegQuality}) // an oversized picture yields no data, which fails its scan
 	const startOfImage, app1Marker = "\xff\xd8", "\xff\xe1"
-	segment := "http://ns.adobe.com/xap/1.0/\x00" + captured.formatXMP()
+	segment := "http://ns.adobe.com/xap/1.0/\x00" + xmp
 	header := binary.BigEndian.AppendUint16([]byte(startOfImage+app1Marker), uint16(len(segment)+2))
 	return slices.Concat(header, []byte(segment), bytes.TrimPrefix(encoded.Bytes(), []byte(startOfImage)))
 }

@@ -13,6 +13,7 @@ const (
 	reasonDamaged     = "damaged video data"
 	reasonTruncated   = "the rest of the file is missing or unreadable"
 	reasonRescaled    = "the size or format of the frames has changed"
+	reasonFrozen      = "the picture is frozen while the camera moves"
 	reasonClipped     = "a part of the image is much hotter or colder than the rest, so people may be missed"
 )
 

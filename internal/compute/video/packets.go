@@ -45,7 +45,6 @@ type packetIndex struct {
 
 // findDamageEnd returns when the picture is whole again after a damaged frame at offset.
 func (p packetIndex) findDamageEnd(offset time.Duration) time.Duration {
-	const maxReportLead = time.Second // ffmpeg may report an error before the preceding frames are out
 	index, _ := slices.BinarySearch(p.keyFrames, offset+maxReportLead)
 	end := p.videoEnd
 	if index < len(p.keyFrames) {
@@ -109,6 +108,7 @@ func inspectClip(ctx context.Context, path string, probed probedFile, track prob
 	reader.damagedFrames = slices.AppendSeq(reader.damagedFrames, maps.Values(reader.lostChunks))
 	info.packetIndex, info.duration = reader.packetIndex, cmp.Or(info.duration, reader.videoEnd)
 	slices.Sort(info.keyFrames)
+	slices.Sort(info.damagedFrames)
 	for _, offset := range info.damagedFrames {
 		info.gaps = append(info.gaps, newGap(offset, info.findDamageEnd(offset), reasonDamaged))
 	}

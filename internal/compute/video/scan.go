@@ -25,6 +25,15 @@ type Report struct {
 	Coverage
 }
 
+// AddWholeGap records that any part of the video may be missing for reason. The report then clears nothing.
+func (r *Report) AddWholeGap(reason string) {
+	gap := Gap{EndS: r.DurationS, Reason: reason}
+	r.Gaps, r.Warnings = AddGap(r.Gaps, gap), append(r.Warnings, gap.String())
+	if len(r.Detections) == 0 {
+		r.Verdict = executor.VerdictInconclusive
+	}
+}
+
 // FrameScanner scans one frame. The text of its error becomes the reason of a gap.
 type FrameScanner func(context.Context, Frame) (executor.Result, error)
 

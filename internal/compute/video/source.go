@@ -26,6 +26,8 @@ const (
 	streamTimeout = 15 * time.Second
 	// Several decoder threads conceal damage differently in each run, and a frame's idempotency key depends on its pixels.
 	clipThreadCount = 1
+	// reorderQueueLength is in RTP packets. Without a queue, which is the default for TCP, ffmpeg does not report a missing packet.
+	reorderQueueLength = "16"
 	// maxAllocationBytes bounds the tables whose sizes a file's header states.
 	maxAllocationBytes = 256 << 20
 	// launchScript runs a program at niceness $0, and on Linux as the OOM killer's first choice.
@@ -96,7 +98,7 @@ func listInputArguments(source string) []string {
 	case scheme == "":
 		return []string{"-protocol_whitelist", "file", "-format_whitelist", fileFormats, "-threads", strconv.Itoa(clipThreadCount), "-i", inputURL}
 	case IsRTSP(source): // UDP loses packets under load, so it serves only a camera that refuses TCP
-		return slices.Concat([]string{"-protocol_whitelist", "tcp,tls,udp,rtp", "-f", "rtsp", "-rtsp_flags", "prefer_tcp", "-allowed_media_types", "video"}, decoding, connection)
+		return slices.Concat([]string{"-protocol_whitelist", "tcp,tls,udp,rtp", "-f", "rtsp", "-rtsp_flags", "prefer_tcp", "-allowed_media_types", "video", "-reorder_queue_size", reorderQueueLength}, decoding, connection)
 	}
 	return append([]string{"-protocol_whitelist", "http,https,tcp,tls", "-f", "data", "-probesize", "32", "-raw_packet_size", strconv.Itoa(downloadChunkBytes)}, connection...)
 }
@@ -114,21 +116,41 @@ func CheckPrograms() error {
 	return nil
 }
 
-// newCommand returns a command in which program reads source. The caller must call release after it has ended.
-func newCommand(ctx context.Context, program, source string, outputArguments ...string) (command *exec.Cmd, release func(), err error) {
-	arguments := []string{
-		"-c", launchScript, strconv.Itoa(sandbox.Niceness), program,
-		"-loglevel", "repeat+error", "-max_alloc", strconv.Itoa(maxAllocationBytes), "-max_pixels", strconv.Itoa(thermal.MaxPixelCount),
+// RunPrograms is CheckPrograms, and also returns an error if ffmpeg or ffprobe cannot start, as during an upgrade of their libraries.
+func RunPrograms(ctx context.Context) error {
+	for _, program := range []string{"ffmpeg", "ffprobe"} {
+		command, err := newProgramCommand(ctx, program, "-version")
+		if err != nil {
+			return err
+		}
+		if err := command.Run(); err != nil {
+			return fmt.Errorf("%s does not start: %w", program, err)
+		}
 	}
-	if program == "ffmpeg" {
-		arguments = append(arguments, "-nostdin", "-nostats")
-	}
-	command = exec.CommandContext(ctx, "/bin/sh", slices.Concat(arguments, listInputArguments(source), outputArguments)...)
+	return nil
+}
+
+// newProgramCommand returns a command that runs program isolated and at a low priority.
+func newProgramCommand(ctx context.Context, program string, arguments ...string) (*exec.Cmd, error) {
 	if err := CheckPrograms(); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
+	command := exec.CommandContext(ctx, "/bin/sh", append([]string{"-c", launchScript, strconv.Itoa(sandbox.Niceness), program}, arguments...)...)
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // an interrupt must not look like the end of the input
 	sandbox.IsolateCommand(command)
+	return command, nil
+}
+
+// newCommand returns a command in which program reads source. The caller must call release after it has ended.
+func newCommand(ctx context.Context, program, source string, outputArguments ...string) (command *exec.Cmd, release func(), err error) {
+	arguments := []string{"-loglevel", "repeat+error", "-max_alloc", strconv.Itoa(maxAllocationBytes), "-max_pixels", strconv.Itoa(thermal.MaxPixelCount)}
+	if program == "ffmpeg" {
+		arguments = append(arguments, "-nostdin", "-nostats", "-noautorotate") // telemetry describes the sensor, and not the display
+	}
+	command, err = newProgramCommand(ctx, program, slices.Concat(arguments, listInputArguments(source), outputArguments)...)
+	if err != nil {
+		return nil, nil, err
+	}
 	if source == downloadSource {
 		return command, func() {}, nil
 	}

@@ -177,7 +177,8 @@ func parseCapture(text string) (c capture) {
 }
 
 // formatXMP returns the properties of a DJI photo, so that a frame is an ordinary image to every interface.
-func (c capture) formatXMP() string {
+// Each of flagNames becomes a further property with the value 1.
+func (c capture) formatXMP(flagNames ...string) string {
 	properties := fmt.Sprintf(`d:DateTimeOriginal="%s" d:FocalLengthIn35mmFormat="%v" d:DigitalZoomRatio="%v"`, c.cameraTime, c.equivalentFocalLengthMM, c.zoom)
 	if camera := c.camera; camera != nil {
 		properties += fmt.Sprintf(` d:GpsLatitude="%v" d:GpsLongitude="%v" d:RelativeAltitude="%v"`, camera.Latitude, camera.Longitude, camera.HeightM)
@@ -190,6 +191,9 @@ func (c capture) formatXMP() string {
 		if c.isUnverified {
 			properties += ` d:` + thermal.UnverifiedSubtitlesProperty + `="1"`
 		}
+	}
+	for _, name := range flagNames {
+		properties += ` d:` + name + `="1"`
 	}
 	return `<rdf:RDF xmlns:rdf="http://www.w3.org/1999/02/22-rdf-syntax-ns#"><rdf:Description xmlns:d="http://www.dji.com/drone-dji/1.0/" ` + properties + `/></rdf:RDF>`
 }

@@ -86,7 +86,8 @@ func (s *Stream) submitFrame(ctx context.Context, frame video.Frame) {
 	s.mutex.Unlock()
 	receivedAt := frame.ReceivedAt.UTC()
 	image := Image{Name: receivedAt.Format("stream 2006-01-02 15:04:05.0 UTC"), File: frame.JPEG, WrittenAt: receivedAt, MaxEarlier: frame.MaxDelay, IsLagEstimated: !video.IsRTSP(s.URL)}
-	if s.findCamera(receivedAt).Locate(0, 0) == nil { // such sightings do not merge, so the pages list each minute as one item
+	image.IsTimeEstimated = frame.IsFrozen
+	if frame.IsFrozen || s.findCamera(receivedAt).Locate(0, 0) == nil { // such sightings do not merge, so the pages list each minute as one item
 		image.Batch = receivedAt.Format("stream 2006-01-02 15:04 UTC")
 	}
 	if err := submitUntilDone(ctx, s.Submit, image, s.reportFault); errors.Is(err, ErrImageRejected) {

@@ -39,21 +39,37 @@ func ServeMJPEG(tb testing.TB, frames ...[]byte) string {
 func ServeRTSP(tb testing.TB) string { return ServeRTSPAtRate(tb, 1) }
 
 // ServeRTSPAtRate is ServeRTSP over a link that delivers rate seconds of the stream each second.
-func ServeRTSPAtRate(tb testing.TB, rate float64) string { return serveRTSP(tb, rate, false, nil) }
+func ServeRTSPAtRate(tb testing.TB, rate float64) string { return serveRTSP(tb, rate, false, Loss{}) }
 
 // ServeRTSPOverUDP is ServeRTSP for a camera that refuses RTP over TCP. The link loses every packet of the frames with lostIndexes.
 func ServeRTSPOverUDP(tb testing.TB, lostIndexes ...int) string {
-	return serveRTSP(tb, 1, true, lostIndexes)
+	return serveRTSP(tb, 1, true, Loss{FrameIndexes: lostIndexes})
 }
 
-func serveRTSP(tb testing.TB, rate float64, isUDPOnly bool, lostIndexes []int) string {
+// Loss describes the frames that a camera omits. Every tenth frame is a key frame.
+type Loss struct {
+	FrameIndexes []int
+	// IsRenumbered hides the loss from the RTP sequence numbers, as a relay does that packetizes the stream again.
+	IsRenumbered bool
+	// IsH265 selects that codec, whose parameter sets are never lost.
+	IsH265 bool
+}
+
+// ServeRTSPWithLoss is ServeRTSP for a camera that omits frames on a TCP connection.
+func ServeRTSPWithLoss(tb testing.TB, loss Loss) string { return serveRTSP(tb, 1, false, loss) }
+
+func serveRTSP(tb testing.TB, rate float64, isUDPOnly bool, loss Loss) string {
+	codec, library, parameters := "H264", "libx264", "-x264-params"
+	if loss.IsH265 {
+		codec, library, parameters = "H265", "libx265", "-x265-params"
+	}
 	packets, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(tb, err)
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(tb, err)
 	_, port, err := net.SplitHostPort(packets.LocalAddr().String())
 	require.NoError(tb, err)
-	encoder := newCommand(tb, "-readrate", fmt.Sprint(rate), "-loop", "1", "-framerate", "10", "-i", "person.jpg", "-vf", "format=yuv420p,noise=c0s=3:c0f=t", "-c:v", "libx264", "-preset", "superfast",
+	encoder := newCommand(tb, "-readrate", fmt.Sprint(rate), "-loop", "1", "-framerate", "10", "-i", "person.jpg", "-vf", "format=yuv420p,noise=c0s=3:c0f=t", "-c:v", library, parameters, "repeat-headers=1", "-preset", "superfast",
 		"-tune", "zerolatency", "-g", "10", "-threads", "1", "-f", "rtp", "-rtpflags", "skip_rtcp", "rtp://127.0.0.1:"+port+"?localaddr=127.0.0.1&rtcpport="+port)
 	var server sync.WaitGroup
 	tb.Cleanup(func() {
@@ -66,8 +82,8 @@ func serveRTSP(tb testing.TB, rate float64, isUDPOnly bool, lostIndexes []int) s
 		if err != nil {
 			return
 		}
-		if clientPort, err := answerUntilPlay(connection, isUDPOnly); err == nil && assert.NoError(tb, encoder.Start()) {
-			relayPackets(packets, connection, clientPort, lostIndexes)
+		if clientPort, err := answerUntilPlay(connection, codec, isUDPOnly); err == nil && assert.NoError(tb, encoder.Start()) {
+			relayPackets(packets, connection, clientPort, loss)
 			_ = encoder.Wait() // the end of the test kills it
 		}
 		assert.NoError(tb, connection.Close())
@@ -76,8 +92,8 @@ func serveRTSP(tb testing.TB, rate float64, isUDPOnly bool, lostIndexes []int) s
 }
 
 // answerUntilPlay returns the client's RTP port, or zero if it has chosen TCP.
-func answerUntilPlay(connection net.Conn, isUDPOnly bool) (clientPort int, _ error) {
-	const description = "v=0\r\no=- 0 0 IN IP4 127.0.0.1\r\ns=thermal\r\nt=0 0\r\nm=video 0 RTP/AVP 96\r\na=rtpmap:96 H264/90000\r\na=fmtp:96 packetization-mode=1\r\n"
+func answerUntilPlay(connection net.Conn, codec string, isUDPOnly bool) (clientPort int, _ error) {
+	description := "v=0\r\no=- 0 0 IN IP4 127.0.0.1\r\ns=thermal\r\nt=0 0\r\nm=video 0 RTP/AVP 96\r\na=rtpmap:96 " + codec + "/90000\r\na=fmtp:96 packetization-mode=1\r\n"
 	for reader := textproto.NewReader(bufio.NewReader(connection)); ; {
 		line, _ := reader.ReadLine() // the next read repeats an error
 		header, err := reader.ReadMIMEHeader()
@@ -106,13 +122,18 @@ func answerUntilPlay(connection net.Conn, isUDPOnly bool) (clientPort int, _ err
 }
 
 // relayPackets sends RTP packets to clientPort, or without one interleaves them as in RFC 2326, section 10.12.
-func relayPackets(packets *net.UDPConn, connection net.Conn, clientPort int, lostIndexes []int) {
-	for buffer, frameIndex := make([]byte, 2048), 0; ; {
+func relayPackets(packets *net.UDPConn, connection net.Conn, clientPort int, loss Loss) {
+	const headerBytes, h265AggregationType = 12, 48
+	for buffer, frameIndex, lostCount := make([]byte, 2048), 0, uint16(0); ; {
 		length, err := packets.Read(buffer)
-		isLost := slices.Contains(lostIndexes, frameIndex)
+		isLost := slices.Contains(loss.FrameIndexes, frameIndex) && (!loss.IsH265 || buffer[headerBytes]>>1 != h265AggregationType)
 		frameIndex += int(buffer[1] >> 7) // the marker bit ends a frame
 		if err == nil && isLost {
+			lostCount++
 			continue
+		}
+		if loss.IsRenumbered {
+			binary.BigEndian.PutUint16(buffer[2:], binary.BigEndian.Uint16(buffer[2:])-lostCount)
 		}
 		if err == nil && clientPort != 0 {
 			_, err = packets.WriteToUDP(buffer[:length], &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: clientPort})
