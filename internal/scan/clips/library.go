@@ -5,6 +5,7 @@
 package clips
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -13,7 +14,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -21,7 +21,6 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/secretfile"
-	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/service"
 )
 
@@ -68,57 +67,18 @@ type Library struct {
 
 	mutex   sync.Mutex
 	entries []*entry // oldest first
+	load    loadState
+	faults  map[string]string // the parts of the fault "videos"
 }
 
 // Open resumes the unfinished videos in directory, which need not exist. Scans run until ctx ends.
 func Open(ctx context.Context, handheld *service.Handheld, directory string, logger *slog.Logger) *Library {
 	l := &Library{handheld: handheld, directory: directory, logger: logger, decoders: semaphore.NewWeighted(maxDecodingCount), ctx: ctx}
-	children, _ := os.ReadDir(directory) // the next upload reports a lasting error
-	var records []record
-	var damagedIDs []string
-	for _, child := range children {
-		var stored record
-		content, err := os.ReadFile(l.getPath(child.Name(), recordName))
-		if errors.Is(err, os.ErrNotExist) || strings.HasPrefix(child.Name(), uploadPrefix) { // its upload was not confirmed
-			l.removeFiles(child.Name(), "")
-			continue
-		}
-		wasRead := err == nil // a failed read may pass
-		err = errors.Join(err, json.Unmarshal(content, &stored))
-		if err != nil {
-			logger.Error("the record of a video is unreadable", "video", child.Name(), "error", err)
-			damagedIDs = append(damagedIDs, child.Name())
-			stored, err = l.rebuildRecord(child.Name())
-		}
-		if wasRead && errors.Is(err, os.ErrNotExist) { // it was finished, and its jobs and reports remain
-			l.removeFiles(child.Name(), "")
-		}
-		if err != nil {
-			continue
-		}
-		records = append(records, stored)
-	}
-	if len(damagedIDs) > 0 {
-		handheld.PostFault("videos", "the disk cannot read the records of the videos "+strings.Join(damagedIDs, ", ")+"; unfinished ones are scanned again for people, in the owner's name")
-	}
-	slices.SortFunc(records, func(a, b record) int { return a.SubmittedAt.Compare(b.SubmittedAt) })
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for _, stored := range records {
-		l.addEntryLocked(stored)
+	l.faults, l.load.withdrawals = map[string]string{}, map[withdrawal]bool{}
+	if !l.loadVideos() {
+		l.scans.Go(l.retryLoad)
 	}
 	return l
-}
-
-// rebuildRecord returns a record with the default options for a video whose own is lost, or an error if it has no clip.
-func (l *Library) rebuildRecord(id string) (record, error) {
-	info, err := os.Stat(l.getPath(id, clipName))
-	if err != nil {
-		return record{}, err
-	}
-	return record{ShouldReport: true, Video: client.Video{
-		ID: id, State: client.VideoScanning, Kind: executor.DefaultKind, Name: "video", Batch: service.FormatBatchLabel("video", id), SubmittedAt: info.ModTime().UTC(),
-	}}, nil
 }
 
 // AwaitScans returns when the context of Open has ended all scans.
@@ -151,7 +111,7 @@ func (l *Library) addEntryLocked(stored record) {
 	l.scans.Go(func() {
 		defer close(added.ended)
 		defer stopScan()
-		if stored.State == client.VideoFinished || l.scanVideo(ctx, added, stored.Video) {
+		if stored.State == client.VideoFinished || l.scanVideo(ctx, added, stored) {
 			l.removeFiles(stored.ID, clipName, telemetryName)
 		}
 	})
@@ -160,6 +120,7 @@ func (l *Library) addEntryLocked(stored record) {
 func (l *Library) removeEntryLocked(removed *entry) {
 	l.entries = slices.DeleteFunc(l.entries, func(other *entry) bool { return other == removed })
 	l.removeFiles(removed.ID, "")
+	l.setFaultLocked(removed.ID, "")
 }
 
 func (l *Library) selectEntriesLocked(state client.VideoState) []*entry {
@@ -172,7 +133,7 @@ func (l *Library) findEntryLocked(user service.User, id string) (*entry, error) 
 			return found, nil
 		}
 	}
-	return nil, fmt.Errorf("video %q %w", id, service.ErrNotFound)
+	return nil, cmp.Or(l.load.checkLoaded(id), fmt.Errorf("video %q %w", id, service.ErrNotFound))
 }
 
 func (l *Library) findEntry(user service.User, id string) (*entry, error) {
@@ -238,6 +199,9 @@ func (l *Library) DeleteVideo(user service.User, id string) error {
 func (l *Library) SuppressReports(user service.User, batch string) (videoCount int, err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if !l.load.isComplete() {
+		l.load.withdrawals[withdrawal{user.Phone, batch}] = true
+	}
 	for _, scanning := range l.entries {
 		if scanning.Batch == batch && scanning.SubmittedBy == user.Phone {
 			videoCount++

@@ -29,7 +29,8 @@ const (
 var errStopped = errors.New("the scan was stopped")
 
 // scanVideo reports whether the video's outcome is on disk, so that its files are no longer needed.
-func (l *Library) scanVideo(ctx context.Context, scanning *entry, submitted client.Video) (isSaved bool) {
+func (l *Library) scanVideo(ctx context.Context, scanning *entry, stored record) (isSaved bool) {
+	submitted := stored.Video
 	jobIDs := map[float64]string{} // by the frame's offset in seconds
 	earlierJobIDs := l.listEarlierJobs(ctx, scanning, submitted)
 	scanFrame := func(ctx context.Context, frame video.Frame) (executor.Result, error) {
@@ -56,7 +57,7 @@ func (l *Library) scanVideo(ctx context.Context, scanning *entry, submitted clie
 	var report *video.Report
 	err := l.decoders.Acquire(ctx, 1)
 	if err == nil {
-		report, err = l.scanWithRetries(ctx, submitted.ID, scanFrame)
+		report, err = l.scanWithRetries(ctx, stored, scanFrame)
 		l.decoders.Release(1)
 	}
 	if l.ctx.Err() != nil {
@@ -65,7 +66,7 @@ func (l *Library) scanVideo(ctx context.Context, scanning *entry, submitted clie
 	if err != nil && ctx.Err() != nil {
 		err = errStopped
 	}
-	return l.finishVideo(scanning, applyOutcome(submitted, report, jobIDs, err), slices.Sorted(maps.Values(jobIDs)), !errors.Is(err, errDiskRead))
+	return l.finishVideo(scanning, applyOutcome(submitted, report, jobIDs, err), slices.Sorted(maps.Values(jobIDs)), isOutcomeFinal(err))
 }
 
 func newFrameRequest(submitted client.Video, clipDigest string, frame video.Frame) service.JobRequest {
@@ -163,6 +164,7 @@ func (l *Library) finishVideo(scanning *entry, finished client.Video, frameJobID
 	finished.ProgressS, finished.Batch, finished.IsWithdrawn = scanning.ProgressS, scanning.Batch, scanning.IsWithdrawn
 	scanning.Video, scanning.FrameJobIDs = finished, frameJobIDs
 	if !isFinal {
+		l.setFaultLocked(finished.ID, "the video "+finished.ID+" is not completely scanned: "+finished.Error)
 		return false
 	}
 	err := l.saveRecord(scanning.record)

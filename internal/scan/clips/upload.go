@@ -59,6 +59,9 @@ func (l *Library) checkSpace(sizeBytes int64) error {
 
 // NewUpload begins an upload of sizeBytes, or of -1 if the size is unknown. The caller must call Close.
 func (l *Library) NewUpload(sizeBytes int64) (*Upload, error) {
+	if err := l.CheckListed(); err != nil {
+		return nil, err
+	}
 	upload := &Upload{library: l, digests: map[string][]byte{}}
 	err := cmp.Or(os.MkdirAll(l.directory, 0o700), l.checkSpace(sizeBytes))
 	if err == nil {
@@ -101,6 +104,11 @@ func (u *Upload) writeFile(name string, content io.Reader) error {
 	}
 }
 
+// computeRequestDigest takes the SHA-256 digests of a video's files by their names.
+func computeRequestDigest(kind string, digests map[string][]byte) string {
+	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q %v", kind, digests)))
+}
+
 // Submit returns the video's ID once its scan will survive a restart.
 func (u *Upload) Submit(user service.User, request Request) (id string, err error) {
 	info, err := os.Stat(filepath.Join(u.directory, clipName))
@@ -109,11 +117,13 @@ func (u *Upload) Submit(user service.User, request Request) (id string, err erro
 	}
 	l := u.library
 	id = fmt.Sprintf("%.12x", sha256.Sum256(fmt.Appendf(nil, "%q %q", user.Phone, cmp.Or(request.IdempotencyKey, rand.Text()))))
-	requestDigest := fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q %v", request.Kind, u.digests)))
+	requestDigest := computeRequestDigest(request.Kind, u.digests)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	existing, _ := l.findEntryLocked(user, id) // nil for a new video
 	switch {
+	case l.load.checkLoaded(id) != nil:
+		return "", l.load.checkLoaded(id)
 	case existing != nil && existing.RequestDigest != requestDigest:
 		return "", job.ErrKeyConflict
 	case existing != nil && request.ShouldReport && !existing.ShouldReport && !existing.IsWithdrawn:

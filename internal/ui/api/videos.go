@@ -151,6 +151,9 @@ func (s *Server) getVideo(e *exchange) error {
 }
 
 func (s *Server) listVideos(e *exchange) error {
+	if err := s.videos[e.user.Handheld].CheckListed(); err != nil {
+		return err
+	}
 	return e.writeJSON(http.StatusOK, client.VideoList{Videos: convertAll(s.videos[e.user.Handheld].ListVideos(e.user), abridgeVideo)})
 }
 
