@@ -32,7 +32,7 @@ func TestSidecarIsUsedIfItMatchesOrIsChosen(t *testing.T) {
 		{ownTime, append(samplevideo.FormatTelemetry(), "999\n00:10:00,000 --> 00:10:01,000\ntext\n\n"...), true, ignored},
 	} {
 		path, sidecar := filepath.Join(t.TempDir(), "a.mp4"), Sidecar{IsChosen: test.isChosen}
-		clip := samplevideo.RunFFmpeg(t, "-loop", "1", "-framerate", "1", "-t", "8", "-i", "person.jpg", "-crf", "8", "-threads", "1", "-metadata", "creation_time="+test.creationTime, "a.mp4")
+		clip := samplevideo.RunFFmpeg(t, "-loop", "1", "-framerate", "1", "-t", "8", "-i", "person.jpg", "-vf", "scroll=h=0.25", "-crf", "8", "-threads", "1", "-metadata", "creation_time="+test.creationTime, "a.mp4")
 		require.NoError(t, os.WriteFile(path, clip, 0o600))
 		require.NoError(t, os.WriteFile(ListSidecarPaths(path)[0], test.subtitles, 0o600))
 		require.NoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(time.Duration(index%3-1)*24*time.Hour)), "the modification time must not matter")

@@ -75,9 +75,12 @@ type Library struct {
 func Open(ctx context.Context, handheld *service.Handheld, directory string, logger *slog.Logger) *Library {
 	l := &Library{handheld: handheld, directory: directory, logger: logger, decoders: semaphore.NewWeighted(maxDecodingCount), ctx: ctx}
 	l.faults, l.load.withdrawals = map[string]string{}, map[withdrawal]bool{}
-	if !l.loadVideos() {
-		l.scans.Go(l.retryLoad)
+	for range immediateLoadCount {
+		if l.loadVideos() {
+			return l
+		}
 	}
+	l.scans.Go(l.retryLoad)
 	return l
 }
 

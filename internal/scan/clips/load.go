@@ -22,6 +22,9 @@ import (
 // The keys of Library.faults, besides the IDs of videos.
 const loadFaultKey, programsFaultKey, recordFaultPrefix = "load", "programs", "record/"
 
+// immediateLoadCount is the number of attempts before the first request, which so does not notice a single failed read.
+const immediateLoadCount = 3
+
 // withdrawal identifies a batch of one user.
 type withdrawal struct{ phone, batch string }
 
