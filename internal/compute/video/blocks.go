@@ -3,6 +3,7 @@ package video
 import (
 	"cmp"
 	"context"
+	"io"
 	"slices"
 	"strconv"
 	"strings"
@@ -59,7 +60,7 @@ func (r *packetReader) findTrackRuns(ctx context.Context, path string) error {
 	}
 	defer release()
 	finder := zerorun.Finder{OnRun: func(run zerorun.Run) { r.trackRuns = append(r.trackRuns, run) }}
-	command.Stdout = &finder
+	command.Stdout = io.MultiWriter(&finder, progressWriter{ctx})
 	err = cmp.Or(command.Run(), finder.Close())
 	hasRawAudio := slices.ContainsFunc(r.probed.Streams, func(stream probedStream) bool { return strings.Contains(stream.Codec, "pcm_") })
 	if err == nil && hasRawAudio && len(r.trackRuns) == 0 {

@@ -111,6 +111,7 @@ func decodeSamples(ctx context.Context, source string, hasCounts bool, visit fun
 	}()
 	readErr := readPictures(bufio.NewReader(pictures), hasCounts, func(picture *image.YCbCr, isClipped bool) {
 		watchdog.Reset(streamTimeout)
+		reportProgress(ctx)
 		next := <-announced
 		if next.isRescaled && IsStream(source) { // a new connection has the new size
 			cancel(errors.New(reasonRescaled))

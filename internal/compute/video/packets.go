@@ -155,6 +155,7 @@ func (r *packetReader) findZeroRuns(ctx context.Context, file *os.File) (sizeByt
 		var byteCount int64
 		byteCount, err = io.CopyN(&finder, file, chunkBytes)
 		sizeBytes, err = sizeBytes+byteCount, cmp.Or(ctx.Err(), err)
+		reportProgress(ctx)
 	}
 	if !errors.Is(err, io.EOF) {
 		return 0, err
@@ -199,7 +200,10 @@ func (r *packetReader) readPackets(ctx context.Context, path string) error {
 	var corruptFrames []time.Duration
 	var logReader sync.WaitGroup
 	logReader.Go(func() { corruptFrames = r.readCorruptFrames(log) })
-	visitLines(packets, r.addPacket)
+	visitLines(packets, func(line string) {
+		reportProgress(ctx)
+		r.addPacket(line)
+	})
 	logReader.Wait()
 	r.damagedFrames = append(r.damagedFrames, removeJoints(corruptFrames, r.joints)...)
 	if err := command.Wait(); err != nil {

@@ -80,6 +80,7 @@ func readOutput(ctx context.Context, program, path string, arguments ...string) 
 	}
 	defer release()
 	output, err := command.Output()
+	reportProgress(ctx)
 	if exit, isExit := errors.AsType[*exec.ExitError](err); isExit {
 		err = cmp.Or(checkSignal(err), newUnreadableError(cmp.Or(string(exit.Stderr), exit.Error())))
 	}

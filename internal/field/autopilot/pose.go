@@ -47,6 +47,8 @@ type Pose struct {
 	Age time.Duration
 	// HorizontalFOVDegrees is zero unless a MAVLink camera reports it, and no other reports another.
 	HorizontalFOVDegrees float64
+	// FOVAge is the time since the arrival of the oldest message behind HorizontalFOVDegrees.
+	FOVAge time.Duration
 }
 
 // poseState holds the latest messages of a Pose.
@@ -163,7 +165,8 @@ func (v *Vehicle) GetPose() Pose {
 
 func (v *Vehicle) getMeasuredPose() Pose {
 	state, now := &v.pose, v.clock.Now()
-	pose := Pose{HeightM: state.heightM, SpeedMPS: v.fix.Velocity.Length(), HorizontalFOVDegrees: state.getFOVDegrees(now), GPSAccuracyM: v.getGPSAccuracy()}
+	pose := Pose{HeightM: state.heightM, SpeedMPS: v.fix.Velocity.Length(), GPSAccuracyM: v.getGPSAccuracy()}
+	pose.HorizontalFOVDegrees, pose.FOVAge = state.getFOVDegrees(now)
 	linkDelay := v.estimateLinkDelay()
 	pose.Delay = v.getLinkDelay()
 	if !v.fixClock.isOffsetKnown() {
@@ -194,17 +197,17 @@ func (v *Vehicle) getMeasuredPose() Pose {
 }
 
 // getFOVDegrees returns zero unless the cameras that are heard agree.
-func (s *poseState) getFOVDegrees(now time.Duration) (fovDegrees float64) {
+func (s *poseState) getFOVDegrees(now time.Duration) (fovDegrees float64, age time.Duration) {
 	for _, camera := range s.cameras {
 		switch {
 		case now-camera.time >= staleTimeout:
 		case fovDegrees != 0 && fovDegrees != camera.fovDegrees:
-			return 0
+			return 0, 0
 		default:
-			fovDegrees = camera.fovDegrees
+			fovDegrees, age = camera.fovDegrees, max(age, now-camera.time)
 		}
 	}
-	return fovDegrees
+	return fovDegrees, age
 }
 
 func (s *poseState) getGimbalRotation(status *common.MessageGimbalDeviceAttitudeStatus, hasAttitude bool) *geo.Rotation {

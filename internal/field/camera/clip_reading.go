@@ -8,10 +8,16 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/compute/video"
 )
+
+// defaultDecoderTimeout exceeds stallTimeout, because ffmpeg runs at a low priority.
+const defaultDecoderTimeout = 30 * time.Second
+
+var errDecoderStalled = errors.New("the reading of the video has made no progress")
 
 // clipReading is one attempt to submit the frames of a video that its clipState lacks.
 type clipReading struct {
@@ -72,11 +78,25 @@ func (r *clipReading) submitMissingFrames(ctx context.Context) (clipState, error
 func (r *clipReading) decodeFrames(ctx context.Context, visit func(video.Frame)) error {
 	hasFrame := false
 	r.gaps = nil
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	var isVisiting atomic.Bool // the decoder then waits for the swarm
+	timeout := cmp.Or(r.directory.decoderTimeout, defaultDecoderTimeout)
+	watchdog := time.AfterFunc(timeout, func() {
+		if !isVisiting.Load() {
+			cancel(fmt.Errorf("%w for %v", errDecoderStalled, timeout))
+			r.directory.SetFault(fmt.Errorf("%s: %w", r.file.path, context.Cause(ctx))) // a blocked read may outlast ctx
+		}
+	})
+	defer watchdog.Stop()
 	reader := video.Reader{
 		Source: r.file.path,
 		OnFrame: func(frame video.Frame) {
 			hasFrame = true
+			isVisiting.Store(true)
 			visit(frame)
+			watchdog.Reset(timeout)
+			isVisiting.Store(false)
 		},
 		OnGap: func(gap video.Gap) {
 			r.mutex.Lock()
@@ -84,10 +104,11 @@ func (r *clipReading) decodeFrames(ctx context.Context, visit func(video.Frame))
 			r.gaps = video.AddGap(r.gaps, gap)
 		},
 	}
-	if _, err := reader.ReadFrames(ctx); !hasFrame || errors.Is(err, video.ErrDecoderKilled) {
+	_, err := reader.ReadFrames(video.WithProgress(ctx, func() { watchdog.Reset(timeout) }))
+	if ctx.Err() == nil && (!hasFrame || errors.Is(err, video.ErrDecoderKilled)) {
 		return cmp.Or(err, errors.New("the video has no frame"))
 	}
-	return ctx.Err()
+	return context.Cause(ctx)
 }
 
 // listRemainingGaps returns kept with those of r.gaps whose frames the earlier readings have not submitted either.

@@ -51,10 +51,11 @@ type Directory struct {
 	// SetFault gets the faults that arise while SubmitFiles blocks. It must be safe for concurrent use.
 	SetFault func(error)
 
-	files        map[string]*watchedFile // those of the latest listing, by path
-	waiting      []*watchedFile          // oldest first
-	nextListing  time.Time
-	listingError error
+	files          map[string]*watchedFile // those of the latest listing, by path
+	waiting        []*watchedFile          // oldest first
+	decoderTimeout time.Duration           // defaultDecoderTimeout if it is zero
+	nextListing    time.Time
+	listingError   error
 }
 
 type watchedFile struct {

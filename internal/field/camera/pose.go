@@ -49,12 +49,17 @@ type poseSample struct {
 	// The remaining fields are those of autopilot.Pose.
 	delay, age        time.Duration
 	isDelayUnmeasured bool
+	// fovAge is zero if the field of view is configured or unknown.
+	fovAge time.Duration
 }
 
 // AddSample records the present position and pose of the vehicle.
 func (h *PoseHistory) AddSample(now time.Time, position thermal.Position, vehicle autopilot.Pose) {
 	// Files have the time of day, so the samples must follow its jumps.
-	sample := poseSample{now.Round(0), h.Mount.computeCamera(position, vehicle), vehicle.SpeedMPS, vehicle.Delay, vehicle.Age, vehicle.IsDelayUnmeasured}
+	sample := poseSample{now.Round(0), h.Mount.computeCamera(position, vehicle), vehicle.SpeedMPS, vehicle.Delay, vehicle.Age, vehicle.IsDelayUnmeasured, 0}
+	if h.Mount.HorizontalFOVDegrees == 0 {
+		sample.fovAge = vehicle.FOVAge
+	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	end := h.findIndex(sample.time)
@@ -87,6 +92,9 @@ func (h *PoseHistory) GetPendingDelay(deliveredAt time.Time) time.Duration {
 	if last, isFound := h.findNextReport(capturedAt); !isFound && h.isCurrent(last) {
 		minPendingDelay = SampleInterval / 2
 	}
+	if last, isFound := h.findNextFOVReport(capturedAt); !isFound && h.isCurrent(last) {
+		minPendingDelay = SampleInterval / 2
+	}
 	return max(min(time.Until(capturedAt.Add(delay)), delay), minPendingDelay)
 }
 
@@ -98,12 +106,21 @@ func (h *PoseHistory) isCurrent(index int) bool {
 // findNextReport returns the index of the first sample whose direction was sent at or after at. If the samples end, pause or
 // lose the direction before that, it returns the index of the last one that it reached. There must be a sample.
 func (h *PoseHistory) findNextReport(at time.Time) (index int, isFound bool) {
+	return h.findSampleSentAfter(at, func(sample poseSample) time.Duration { return sample.age })
+}
+
+// findNextFOVReport is findNextReport for the field of view, which a camera reports less often.
+func (h *PoseHistory) findNextFOVReport(at time.Time) (index int, isFound bool) {
+	return h.findSampleSentAfter(at, func(sample poseSample) time.Duration { return sample.fovAge })
+}
+
+func (h *PoseHistory) findSampleSentAfter(at time.Time, getAge func(poseSample) time.Duration) (index int, isFound bool) {
 	for index = max(h.findIndex(at)-1, 0); ; index++ {
 		sample := h.samples[index]
 		switch {
 		case sample.camera.Pose == nil && !sample.time.Before(at):
 			return index, false
-		case !sample.time.Add(-sample.age - sample.delay).Before(at):
+		case !sample.time.Add(-getAge(sample) - sample.delay).Before(at):
 			return index, true
 		case index == len(h.samples)-1 || h.samples[index+1].time.Sub(sample.time) > maxSampleGap:
 			return index, false
@@ -152,6 +169,12 @@ func (h *PoseHistory) FindCamera(capturedAt time.Time, maxEarlier, maxLater time
 			return &thermal.Camera{Position: camera.Position}
 		}
 		maxShiftM, speedMPS = max(maxShiftM, shiftM), max(speedMPS, other.speedMPS)
+	}
+	if fovIndex, _ := h.findNextFOVReport(capturedAt.Add(maxLater)); h.samples[fovIndex].camera.FocalLength > 0 { // a zoom may precede its report
+		zoomed := nearest.camera
+		zoomed.FocalLength = h.samples[fovIndex].camera.FocalLength
+		shiftM, _ := measureViewShift(&nearest.camera, &zoomed) // the center does not move
+		maxShiftM = max(maxShiftM, shiftM)
 	}
 	// The samples have gaps after a pause of this process.
 	maxShiftM = max(maxShiftM, speedMPS*max(nearest.time.Sub(earliest), latest.Sub(nearest.time)).Seconds())

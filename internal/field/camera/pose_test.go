@@ -124,3 +124,22 @@ func TestImageAfterTheLastGimbalReportHasNoGroundPosition(t *testing.T) {
 	require.Less(t, locateWithSlowGimbal(t, 3900*time.Millisecond, 4*time.Second, getYaw).UncertaintyM, 20.0)
 	require.Nil(t, locateWithSlowGimbal(t, 3900*time.Millisecond, 3*time.Second, getYaw))
 }
+
+func TestUncertaintyCoversAZoomThatIsReportedAfterTheExposure(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		history := PoseHistory{Mount: Mount{DelayMS: new(0)}}
+		capturedAt := time.Now().Add(4 * SampleInterval)
+		for index := range 11 { // the camera reports its field of view each second
+			pose := autopilot.Pose{HeightM: 60, Gimbal: new(geo.NewRotation(0, -90*radiansPerDegree, 0)), HorizontalFOVDegrees: 12, FOVAge: time.Duration(index) * SampleInterval}
+			if index == 10 {
+				require.Positive(t, history.GetPendingDelay(capturedAt))
+				pose.HorizontalFOVDegrees, pose.FOVAge = 45, 0
+			}
+			history.AddSample(time.Now(), thermal.Position(testOrigin), pose)
+			time.Sleep(SampleInterval)
+		}
+		require.Zero(t, history.GetPendingDelay(capturedAt))
+		expectedShiftM := 60 * (math.Tan(22.5*radiansPerDegree) - math.Tan(6*radiansPerDegree))
+		require.InDelta(t, expectedShiftM, history.FindCamera(capturedAt, 0, 0).PositionErrorM, 1)
+	})
+}

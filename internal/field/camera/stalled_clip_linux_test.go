@@ -64,3 +64,20 @@ func TestKnownIssueStalledVideoDelaysTheOtherVideos(t *testing.T) {
 	requestCount, _ := scanStalledVideo(t, c, "b.mp4")
 	require.Positive(t, requestCount)
 }
+
+func TestStalledDecoderIsAFaultAndIsStartedAgain(t *testing.T) {
+	c := newVideoCamera(t)
+	c.writeFile("a.mp4", samplevideo.EncodeFlight(t, "person.jpg", "-sn"), flightStart)
+	samplevideo.FailNextDecoder(t, "exec sleep 60")
+	require.NoError(t, c.directory.listFiles(time.Now()))
+	file := c.directory.files[filepath.Join(c.path, "a.mp4")]
+	file.listedAt = time.Now().Add(-batch.IncompleteTimeout)
+	c.directory.decoderTimeout, c.directory.SetFault = 3*time.Second, func(error) {}
+	require.NoError(t, c.directory.submitClip(t.Context(), file))
+	require.ErrorContains(t, file.fault, "no progress")
+	require.False(t, file.isDone)
+	c.directory.decoderTimeout = time.Minute
+	require.NoError(t, c.directory.submitClip(t.Context(), file))
+	require.NoError(t, file.fault)
+	require.NotEmpty(t, c.requests)
+}

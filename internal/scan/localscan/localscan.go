@@ -57,6 +57,9 @@ func ScanFiles(ctx context.Context, arguments []string, options Options, output 
 	if err != nil {
 		return err
 	}
+	if index := slices.IndexFunc(paths, video.IsStream); index >= 0 && index < len(paths)-1 {
+		return fmt.Errorf("%w: the stream %s has no end, so nothing after it would be scanned; run one command for each stream", batch.ErrInput, video.RedactSource(paths[index]))
+	}
 	printer, err := newPrinter(output, options.Format)
 	if err != nil {
 		return err

@@ -30,3 +30,10 @@ func TestVideoInADirectoryIsScannedOrAnError(t *testing.T) {
 	require.ErrorContains(t, ScanFiles(t.Context(), []string{"."}, options, &output), "a.MP4: video needs ffmpeg")
 	require.Contains(t, output.String(), "a.MP4: not scanned\nb.jpg: no person detected")
 }
+
+func TestArgumentAfterAStreamIsRefused(t *testing.T) {
+	stream := samplevideo.ServeMJPEG(t)
+	var output bytes.Buffer
+	require.ErrorContains(t, ScanFiles(t.Context(), []string{stream, stream + "2"}, Options{Format: FormatText}, &output), "nothing after it")
+	require.Empty(t, output.String())
+}
