@@ -50,6 +50,8 @@ type sample struct {
 	followsLoss bool
 	// isKey and isIntra are set only for an RTSP stream. A frame with isIntra refers to no other, and none after one with isKey to an earlier one.
 	isKey, isIntra bool
+	// mayLackReference is set for a stream whose decoder, unlike that of H.264, outputs frames before its picture is whole.
+	mayLackReference bool
 	// isRescaled is set from the first change of the frame size or pixel format on. ffmpeg converts such frames to the
 	// size of the first, in which a person may be too small.
 	isRescaled bool
@@ -142,7 +144,7 @@ func decodeSamples(ctx context.Context, source string, hasCounts bool, visit fun
 // readLog sends a sample without a picture for each timestamp. It returns the first error message after the last one.
 func readLog(log io.Reader, announced chan<- sample) (message string) {
 	formatCount, trackCount, isInputListed, isError := 0, 0, false, true
-	var isKey, isIntra, followsLoss bool
+	var isKey, isIntra, followsLoss, mayLackReference bool
 	for reader := bufio.NewReader(log); ; {
 		line, err := reader.ReadString('\n')
 		if match := timestampPattern.FindStringSubmatch(line); match != nil {
@@ -152,7 +154,7 @@ func readLog(log io.Reader, announced chan<- sample) (message string) {
 			milliseconds, parseErr := strconv.ParseInt(match[2], 10, 64)
 			announced <- sample{
 				timestamp: time.Duration(milliseconds) * time.Millisecond, decodedAt: time.Now(), followsError: message != "" || parseErr != nil,
-				followsLoss: followsLoss, isKey: isKey, isIntra: isIntra, isRescaled: formatCount > 1, trackCount: trackCount,
+				followsLoss: followsLoss, isKey: isKey, isIntra: isIntra, mayLackReference: mayLackReference, isRescaled: formatCount > 1, trackCount: trackCount,
 			}
 			message, isKey, isIntra, followsLoss = "", false, false, false
 		} else if !strings.HasSuffix(line, "sampled=1\n") {
@@ -166,6 +168,7 @@ func readLog(log io.Reader, announced chan<- sample) (message string) {
 			isInputListed = isInputListed || strings.Contains(line, "Stream mapping:")
 			if !isInputListed && trackPattern.MatchString(line) {
 				trackCount++
+				mayLackReference = mayLackReference || !strings.Contains(line, "Video: h264")
 			}
 			if isError || damageWarningPattern.MatchString(line) {
 				message = cmp.Or(message, cleanMessage(levelPattern.ReplaceAllString(line, "")))

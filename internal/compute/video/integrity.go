@@ -12,7 +12,7 @@ import (
 const (
 	// maxReportLead is how long before the damaged frame ffmpeg may report an error.
 	maxReportLead = time.Second
-	// maxKeyFrameWait bounds the start of a stream that is discarded. A camera with periodic intra refresh sends no key frame.
+	// maxKeyFrameWait bounds the start of a stream that is discarded, and the period of an intra refresh, which replaces key frames.
 	maxKeyFrameWait = 10 * time.Second
 	// minFrozenShift is how far the telemetry must move the view of an unchanged picture, as a share of its size.
 	minFrozenShift = maxShift / 2
@@ -23,6 +23,8 @@ const (
 // streamIntegrity tracks whether the decoder of an RTSP stream has the reference pictures of its frames.
 type streamIntegrity struct {
 	hasStarted, isDamaged bool
+	// hasIntraRefresh is set if the picture became whole without a key frame, and none has followed.
+	hasIntraRefresh bool
 	// minRecoveryTime is the least playTime of a key frame that ends the damage.
 	minRecoveryTime time.Duration
 	timestamp       time.Duration
@@ -32,17 +34,21 @@ type streamIntegrity struct {
 // addSample reports whether next is to be examined. An H.265 decoder outputs gray frames until its first key frame.
 func (s *streamIntegrity) addSample(next sample, playTime time.Duration) (isUsable bool) {
 	followsLoss := s.addTimestamp(next.timestamp)
+	if !s.hasStarted {
+		isWhole := next.isIntra || !next.mayLackReference
+		s.hasStarted, s.hasIntraRefresh = isWhole || playTime >= maxKeyFrameWait, isWhole && !next.isIntra
+		s.isDamaged, next.followsError, followsLoss = !isWhole || playTime < s.minRecoveryTime, false, false
+	}
+	s.hasIntraRefresh = s.hasIntraRefresh && !next.isKey
 	switch {
-	case next.followsLoss: // before the first frame, ffmpeg reports that of each frame that it has probed
-		s.hasStarted, s.isDamaged, s.minRecoveryTime = s.hasStarted || next.isIntra || playTime >= maxKeyFrameWait, true, playTime+maxReportLead
-	case !s.hasStarted:
-		s.hasStarted, s.isDamaged = next.isIntra || playTime >= maxKeyFrameWait, !next.isIntra || playTime < s.minRecoveryTime
-	case next.followsError:
+	case next.followsError || next.followsLoss: // before the first frame, ffmpeg reports the losses of all frames that it has probed
 		s.isDamaged, s.minRecoveryTime = true, playTime+maxReportLead
 	case next.isKey && playTime >= s.minRecoveryTime:
 		s.isDamaged = false
 	case followsLoss:
-		s.isDamaged = true
+		s.isDamaged, s.minRecoveryTime = true, max(s.minRecoveryTime, playTime)
+	case s.hasIntraRefresh && playTime >= s.minRecoveryTime+maxKeyFrameWait:
+		s.isDamaged = false
 	}
 	return s.hasStarted
 }

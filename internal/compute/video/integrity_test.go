@@ -122,9 +122,18 @@ func TestStreamIsDamagedFromALossToTheNextKeyFrame(t *testing.T) {
 		}
 		timestamp := time.Duration(index)*100*time.Millisecond + time.Duration(index%2)*15*time.Millisecond
 		isKey := index%20 == 0
-		isUsable := integrity.addSample(sample{timestamp: timestamp, isKey: isKey, isIntra: isKey, followsError: index == 78}, timestamp)
+		isUsable := integrity.addSample(sample{timestamp: timestamp, isKey: isKey, isIntra: isKey, mayLackReference: true, followsError: index == 78}, timestamp)
 		require.Equal(t, index >= 20, isUsable, "frame %d", index)
 		// The error at frame 78 may be that of a frame after the key frame 80.
 		require.Equal(t, index < 20 || index > 43 && index < 60 || index >= 78, integrity.isDamaged, "frame %d", index)
+	}
+}
+
+func TestH264StreamWithIntraRefreshStartsAtOnceAndRecoversFromALoss(t *testing.T) {
+	var integrity streamIntegrity
+	for index := range 200 {
+		timestamp := time.Duration(index) * 100 * time.Millisecond
+		require.True(t, integrity.addSample(sample{timestamp: timestamp, followsLoss: index == 20}, timestamp))
+		require.Equal(t, index >= 20 && index < 130, integrity.isDamaged, "frame %d", index)
 	}
 }

@@ -14,7 +14,7 @@ func TestEachFrameThatAnOverloadDropsIsAGap(t *testing.T) {
 	picture := image.NewYCbCr(image.Rect(0, 0, 160, 128), image.YCbCrSubsampleRatio420)
 	for index := range time.Duration(streamQueueLength + 3) {
 		timestamp := index * 2 * time.Second
-		reader.addSample(sample{picture: picture, isKey: true, isIntra: true, timestamp: timestamp, decodedAt: reader.startedAt.Add(time.Second + timestamp)})
+		reader.addSample(sample{picture: picture, timestamp: timestamp, decodedAt: reader.startedAt.Add(time.Second + timestamp)})
 	}
 	require.Len(t, reader.queue, streamQueueLength)
 	require.Len(t, gaps, 3)
