@@ -108,8 +108,12 @@ func (s *Shape) readProperties(content json.RawMessage) {
 	_ = json.Unmarshal(content, &properties) // PHP writes [] for none
 	texts := map[string]string{}
 	for _, key := range slices.Sorted(maps.Keys(properties)) {
-		if text := decodeProperty(properties[key]); text != "" && texts[strings.ToLower(key)] == "" {
+		switch text, previous := decodeProperty(properties[key]), texts[strings.ToLower(key)]; {
+		case text == "" || text == previous:
+		case previous == "":
 			texts[strings.ToLower(key)] = text
+		default: // two keys differ only in case
+			s.addAttribute(key)
 		}
 	}
 	s.Name, s.Description = cmp.Or(texts["title"], texts["name"]), cmp.Or(convertDescription(texts["description"]), texts["text"])

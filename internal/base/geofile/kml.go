@@ -141,8 +141,14 @@ func parseKML(text string, siblingNames map[string]bool) ([]Shape, error) {
 			if err = decoder.DecodeElement(&link, &start); strings.Contains(link.Address, "://") || !siblingNames[path.Base(strings.TrimSpace(link.Address))] {
 				parsed.rest.addUnread("a link to another file")
 			}
+		case "description":
+			var description kmlText
+			if err = decoder.DecodeElement(&description, &start); strings.TrimSpace(string(description)) != "" {
+				parsed.rest.addUnread("a description of a folder or of the document")
+			}
 		case "GroundOverlay", "PhotoOverlay":
 			parsed.rest.addUnread("an image overlay")
+			err = decoder.Skip()
 		}
 	}
 	return nil, fmt.Errorf("invalid KML: %w", err)

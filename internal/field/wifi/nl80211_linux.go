@@ -103,6 +103,11 @@ func (k *kernel) readRules() (country string, rules []rule, err error) {
 	if err != nil {
 		return "", nil, fmt.Errorf("read the country's rules: %w", err)
 	}
+	return decodeRules(attributes)
+}
+
+// decodeRules takes the attributes of the reply to NL80211_CMD_GET_REG.
+func decodeRules(attributes map[uint16][]byte) (country string, rules []rule, err error) {
 	entries, err := netlink.UnmarshalAttributes(attributes[unix.NL80211_ATTR_REG_RULES])
 	var stored []storedRule
 	for _, entry := range entries {
@@ -114,8 +119,8 @@ func (k *kernel) readRules() (country string, rules []rule, err error) {
 			isIndoors: flags&unix.NL80211_RRF_NO_OUTDOOR != 0, isPassive: flags&(unix.NL80211_RRF_NO_IR|unix.NL80211_RRF_NO_OFDM) != 0, detectsRadar: flags&unix.NL80211_RRF_DFS != 0,
 		}, flags&unix.NL80211_RRF_AUTO_BW != 0})
 	}
-	_, hasDFSRegion := attributes[unix.NL80211_ATTR_DFS_REGION] // the kernel omits an unset one
-	return unix.ByteSliceToString(attributes[unix.NL80211_ATTR_REG_ALPHA2]), completeRules(stored, hasDFSRegion), err
+	// Without a DFS region the kernel itself refuses a radar channel. That is a fault of the third radio, and must not stop the others.
+	return unix.ByteSliceToString(attributes[unix.NL80211_ATTR_REG_ALPHA2]), completeRules(stored, true), err
 }
 
 // findKernelDatabase returns the path of the regulatory database that the kernel loads, which looks in firmware_class.path first.

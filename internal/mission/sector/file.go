@@ -80,6 +80,7 @@ func ParseFile(file []byte) (sectors []client.Marker, notes []string, err error)
 	if deletedCount > 0 {
 		notes = append(notes, fmt.Sprintf("It has left out the exported sectors that are deleted or split: %d.", deletedCount))
 	}
+	notes = append(notes, describeUnusedRemarks(sectors)...)
 	if otherCount > 0 {
 		notes = append(notes, fmt.Sprintf("Points and lines are no sectors, so it has left out %d.", otherCount))
 	}
@@ -90,4 +91,15 @@ func ParseFile(file []byte) (sectors []client.Marker, notes []string, err error)
 		return nil, nil, fmt.Errorf("%w: the file has no usable polygon. %s", ErrInvalid, strings.Join(notes[:min(len(notes), 3)], " "))
 	}
 	return sectors, notes, nil
+}
+
+// describeUnusedRemarks returns a note for each repeated sector whose description differs from the first one, which is used.
+func describeUnusedRemarks(sectors []client.Marker) (notes []string) {
+	used := map[string]string{} // by UID
+	for _, marker := range AdoptUIDs(sectors, nil) {
+		if used[marker.UID] = cmp.Or(used[marker.UID], marker.Remarks); marker.Remarks != "" && marker.Remarks != used[marker.UID] {
+			notes = append(notes, fmt.Sprintf("The file repeats the sector %q, so it has left out its further description %.200q.", marker.Name, marker.Remarks))
+		}
+	}
+	return notes
 }

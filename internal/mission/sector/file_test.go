@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
@@ -40,19 +41,40 @@ func TestDescriptionKeepsItsText(t *testing.T) {
 	}
 }
 
+func TestDescriptionKeepsTextThatResemblesMarkup(t *testing.T) {
+	for description, expected := range map[string]string{
+		"Team <A> north,  team <B> south, R&amp;D":          "Team <A> north,  team <B> south, R&amp;D",
+		"<P> marks a person<br>Team <u> waits":              "<P> marks a person\nTeam <u> waits",
+		"<B>Gas</B> <!DANGER!> <?mined?> </ 2 m, width > 3": "Gas <!DANGER!> <?mined?> </ 2 m, width > 3",
+		"<b>Gas</b><style/> Do not <i>enter</i>":            "Gas<style/> Do not enter",
+		"See <script> and <title>.<br>Do not enter":         "See <script> and <title>.\nDo not enter",
+		"<!-- unused --><b>Gas</b> <!-- Do not enter":       "Gas <!-- Do not enter",
+		"<?xml version='1.0'?><!DOCTYPE html><p>Gas":        "Gas",
+	} {
+		sectors, _, err := ParseFile(formatGeoJSON(fmt.Sprintf(`{"description": %q}`, description)))
+		require.NoError(t, err, description)
+		assert.Equal(t, expected, sectors[0].Remarks)
+	}
+}
+
 func TestEachUnusedPartOfAFileIsNamed(t *testing.T) {
 	for expected, file := range map[string][]byte{
-		`cut after 1000 characters, before "Gas leak"`: formatGeoJSON(`{"description": "` + strings.Repeat("ä", 1000) + `Gas leak"}`),
-		"cut after 80 characters":                      formatGeoJSON(`{"name": "` + strings.Repeat("n", 81) + `"}`),
-		`left out the attribute "hazard".`:             formatGeoJSON(`{"hazard": "gas", "fill": "#f00", "empty": null}`),
-		`left out the attribute "letter".`:             formatKML(`<ExtendedData><Data name="letter"><value>K</value></Data></ExtendedData>`, ""),
-		`left out the attribute "team".`:               formatKML(`<ExtendedData><SchemaData><SimpleData name="team">red</SimpleData></SchemaData></ExtendedData>`, ""),
-		"a link to another file, an image overlay":     formatKML("", `<NetworkLink><Link><href>day2.kml</href></Link></NetworkLink><GroundOverlay/>`),
+		`cut after 1000 characters, before "Gas leak"`:           formatGeoJSON(`{"description": "` + strings.Repeat("ä", 1000) + `Gas leak"}`),
+		"cut after 80 characters":                                formatGeoJSON(`{"name": "` + strings.Repeat("n", 81) + `"}`),
+		`left out the attribute "hazard".`:                       formatGeoJSON(`{"hazard": "gas", "fill": "#f00", "empty": null}`),
+		`left out the attribute "letter".`:                       formatKML(`<ExtendedData><Data name="letter"><value>K</value></Data></ExtendedData>`, ""),
+		`left out the attribute "team".`:                         formatKML(`<ExtendedData><SchemaData><SimpleData name="team">red</SimpleData></SchemaData></ExtendedData>`, ""),
+		`left out the attribute "description".`:                  formatGeoJSON(`{"Description": "North", "description": "Gas"}`),
+		"left out a description of a folder or of the document.": formatKML("", `<Folder><description> </description></Folder><Folder><description>Unstable</description></Folder>`),
+		`left out its further description "Gas".`: formatKML(`<description>North</description>`,
+			`<Placemark><description>Gas</description><LinearRing><coordinates>11,47 11.01,47.01 11.01,47 11,47</coordinates></LinearRing></Placemark>`),
+		"a link to another file, an image overlay": formatKML("", `<NetworkLink><Link><href>day2.kml</href></Link></NetworkLink><GroundOverlay/>`),
 	} {
 		_, notes, err := ParseFile(file)
 		require.NoError(t, err, expected)
-		require.Len(t, notes, 1, expected)
-		require.Contains(t, notes[0], expected)
+		if assert.Len(t, notes, 1, expected) {
+			assert.Contains(t, notes[0], expected)
+		}
 	}
 }
 

@@ -10,7 +10,10 @@ import (
 )
 
 // webMercator matches the names of the only projection of MBTiles: its codes, WKT and PROJ strings, and the profiles of gdal2tiles and TMS.
-var webMercator = regexp.MustCompile(`(?i)\b(3857|3785|900913|102100|102113|41001)\b|(pseudo|web|spherical)[ _-]?mercator|\+a=6378137 +\+b=6378137|^(global-)?mercator$|^GoogleMapsCompatible$`)
+var webMercator = regexp.MustCompile(`(?i)(\b|EPSG_?)(3857|3785|900913|102100|102113|41001)\b|(pseudo|web|spherical)[ _-]?mercator|\+a=6378137 +\+b=6378137|^(global[_-])?mercator$|^GoogleMapsCompatible$`)
+
+// centerMarginDegrees is how far the center of a region may be from the tiles of its highest zoom level, which may cover only a village.
+const centerMarginDegrees = 1
 
 // checkProjection refuses a file that declares another projection, whose tiles would be drawn kilometers from their ground.
 func checkProjection(metadata map[string]string) error {
@@ -47,6 +50,7 @@ func (s *source) findRowDirection(ctx context.Context) error {
 		fitsFromNorth, fitsFromSouth = fitsBounds(southTile.North, northTile.South), fitsBounds(-northTile.South, -southTile.North)
 	} else if _, err := fmt.Sscanf(strings.ReplaceAll(s.metadata["center"], " ", ""), "%f,%f", &longitude, &north); err == nil {
 		fitsFromNorth, fitsFromSouth = north >= southTile.South && north <= northTile.North, -north >= southTile.South && -north <= northTile.North
+		fitsFromSouth = fitsFromSouth || !s.countsFromNorth && -north >= southTile.South-centerMarginDegrees && -north <= northTile.North+centerMarginDegrees
 	}
 	if fitsFromNorth != fitsFromSouth {
 		s.countsFromNorth = fitsFromNorth

@@ -35,12 +35,37 @@ func TestStatedPositionDecidesTheDirectionOfTheRows(t *testing.T) {
 	}
 }
 
+// The row 8201 from the south covers 0.2 N. A detailed area there may belong to a region whose center is south of the equator.
+func TestNearbyCenterDoesNotMirrorAConformingMap(t *testing.T) {
+	description, err := importTile(t, 8201, "center", "35.75,0.21,10")
+	require.NoError(t, err)
+	require.True(t, description.Bounds.Contains(0.21, 35.75), description.Bounds)
+	description, err = importTile(t, 8201, "center", "35.75,-0.21,10")
+	require.NoError(t, err)
+	require.True(t, description.Bounds.Contains(0.21, 35.75), description.Bounds)
+}
+
+func TestImportThroughASymbolicLinkReadsTheWAL(t *testing.T) {
+	tile := encodeImage(t, 256, 256)
+	path := writeDatabase(t, "PRAGMA journal_mode = WAL;"+plainSchema+"INSERT INTO tiles VALUES (14, 9820, 7911, ?1)", tile)
+	writer, err := openDatabase(path, "mode=rw")
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, writer.Close()) })
+	_, err = writer.ExecContext(t.Context(), "INSERT INTO tiles VALUES (14, 9819, 7911, ?)", tile)
+	require.NoError(t, err)
+	linkPath := filepath.Join(t.TempDir(), "link.mbtiles")
+	require.NoError(t, os.Symlink(path, linkPath))
+	description, err := ImportFile(t.Context(), t.TempDir(), linkPath)
+	require.NoError(t, err)
+	require.True(t, description.Bounds.Contains(-6.16, 35.75), description.Bounds)
+}
+
 func TestMapInAnotherProjectionIsRefused(t *testing.T) {
 	for _, entry := range [][2]string{{"crs", "EPSG:3395"}, {"srs", "EPSG:4326"}, {"profile", "geodetic"}, {"projection", "EPSG:32736"}} {
 		_, err := importTile(t, 7911, entry[0], entry[1])
 		require.ErrorContains(t, err, fmt.Sprintf("its %s is %q, expected Web Mercator", entry[0], entry[1]))
 	}
-	for _, entry := range [][2]string{{"crs", "EPSG:3857"}, {"srs", "epsg:900913"}, {"profile", "mercator"}, {"crs", `PROJCS["WGS 84 / Pseudo-Mercator"]`}} {
+	for _, entry := range [][2]string{{"crs", "EPSG:3857"}, {"srs", "epsg:900913"}, {"profile", "mercator"}, {"crs", "EPSG3857"}, {"profile", "GLOBAL_MERCATOR"}, {"crs", `PROJCS["WGS 84 / Pseudo-Mercator"]`}} {
 		_, err := importTile(t, 7911, entry[0], entry[1])
 		require.NoError(t, err, entry)
 	}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"strings"
 	"unicode"
 
@@ -64,6 +65,10 @@ func checkFile(path string) error {
 
 func openSource(ctx context.Context, path string) (*source, error) {
 	if err := checkFile(path); err != nil {
+		return nil, err
+	}
+	path, err := filepath.EvalSymlinks(path) // SQLite keeps the journal beside the link's target
+	if err != nil {
 		return nil, err
 	}
 	parameters := "mode=ro&_pragma=trusted_schema(0)"
