@@ -22,4 +22,12 @@ that count as a change, and the new oracle found one that it lacked in 11 of the
 **Tests.** `cursor_test.go` in `ui/console`: three tests failed before the fix, and the one for a crash fails without the gap. `checkCursors` runs in the random histories.
 Their comparison with the fold now requires a cursor of at least the fold's instead of an equal one. `TestStoredPagesGiveTheAnswersOfALogInMemory` derives the expected `likely_cursor` from the restarted log's own list.
 
-**Open.** A browser's first visit takes the inbox's cursor as "now". After a large repair it can therefore announce the end of a mayday that ended shortly before the visit.
+"Tells an assignee to stop after a catch-up" in `test/interop/claims.test.js` fails on the sixth release. Its first version passed there, because its quick scans
+became too few events, and the assignment carried the small report. The fault needs more repaired events than later deliveries, and a finding that comes by repair.
+
+**A later failure.** The fix of [bug 641](bug-641-private-text.md) made a name depend on the readers of a part, which `hasSameContent` ignored at first.
+Without the line that compares them, seeds 7, 16 and 19 failed in 3 of 45 runs, and with it in none of 45. `TestChangedReadersOfOneEditRaiseTheCursor` fails without it.
+A seed fixes the random numbers of the operations, but not the order of goroutines. That order decides which datagram is lost, and later operations depend on what arrived.
+
+**Open.** A listing selects its incidents and then reads them, so by the code, a fold between both steps can show a higher cursor than that of an incident that it omits. No test has shown that.
+A browser's first visit takes the inbox's cursor as "now". After a large repair it can therefore announce the end of a mayday that ended shortly before the visit.

@@ -34,5 +34,4 @@ The tests are in `claims.test.js`.
 - A hole still counts in a sector's area, and can get a cell.
 - The last fix of a phone is on the card, but not on another team's map or in TAK.
 - Images that are uploaded after their batch was withdrawn send no report, and count "with people".
-- The browser test of a reassigned team's "Stop" follows the trial's steps, but also passes on the sixth release, so it does not show that fault.
 - Of the small faults of layout and wording, only the heading "Teams and tasks" at 1024 px is fixed.

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { after, test } from "node:test";
 import { answerQuestion, checkLayout, expectNoText, expectScanned, expectText, openConsole, openRescuerPage, pressAndConfirm, pressButton, sendMayday } from "./browser.js";
-import { MARKER, MAYDAY, SURVIVOR, createAerialImage, getImagePath, startSwarm, waitUntil } from "./swarm.js";
+import { MARKER, MAYDAY, SURVIVOR, createAerialImage, crop, getImagePath, startSwarm, waitUntil } from "./swarm.js";
 
 const swarm = await startSwarm();
 after(() => swarm.stop());
@@ -18,20 +18,30 @@ const clip = execFileSync("ffmpeg", [
 
 test("tells an assignee to stop after a catch-up", async () => {
   await swarm.deliverMessage("h5", { to: ["all"], text: "Radio check" });
-  for (let index = 0; index < 15; index++) {
+  const getArea = async (handheld) => (await swarm.request(`/v1/handhelds/${handheld}/coverage?bounds=-5000,-5000,5000,5000`)).searched_m2;
+  // h0 joins the ground of consecutive scans into one event. h1 must get more events by repair than later by delivery.
+  for (let index = 0; index < 8; index++) {
+    const previousArea = await getArea("h0");
     const { buffer } = createAerialImage("", position.latitude + index * 1e-3, 40, position.longitude, "nobody.jpg");
     await (await fetch(`${swarm.url}/v1/handhelds/h0/jobs?allow_late=true&wait=30s`, { method: "POST", headers: { Authorization: `Bearer ${swarm.token}` }, body: buffer })).text();
+    await waitUntil(`h0 has the ground of scan ${index}`, async () => await getArea("h0") > previousArea);
   }
-  const getArea = async (handheld) => (await swarm.request(`/v1/handhelds/${handheld}/coverage?bounds=-5000,-5000,5000,5000`)).searched_m2;
-  await waitUntil("h1 has all of the searched ground", async () => await getArea("h1") > 0 && await getArea("h1") === await getArea("h0"));
-  await swarm.deliverMessage("h14", { to: ["command-post"], content_type: SURVIVOR, data: { job_id: "j-stop", image_name: "cellar", detection_count: 1, position } });
+  await waitUntil("h1 has all of the searched ground", async () => await getArea("h1") === await getArea("h0"));
+  // The report nearly fills a message of 48 KiB, so the assignment cannot carry it, and h1 gets it by repair.
+  const report = { job_id: "j-stop", image_name: "cellar", detection_count: 1, position, thumbnail: Buffer.concat([Buffer.from(crop, "base64")], 36_500).toString("base64") };
+  await swarm.deliverMessage("h14", { to: ["command-post"], content_type: SURVIVOR, data: report });
   await swarm.sendMayday("h14", ["all"], { text: "Collapse", position });
   const [page, { team }] = [await openRescuerPage(swarm, "h1"), await swarm.request("/v1/handhelds/h1")];
   const [finding, mayday] = [await swarm.awaitIncident("q=cellar"), await swarm.awaitIncident("q=Collapse")];
-  for (const incident of [finding, mayday]) {
+  const assignIncident = async (incident) => {
     await sendResponse(incident, { status: "assigned", assignee: team });
     await pressButton(page.locator(".banner", { hasText: "Assigned to you" }), "Open");
-  }
+  };
+  await assignIncident(finding);
+  // The page must advance its cursor to that of the report before it has the mayday's assignment.
+  const { cursor } = await waitUntil("h1 has the finding's report", async () => (await swarm.request("/v1/handhelds/h1/alerts")).answered.find(({ kind }) => kind === "survivor"));
+  await page.waitForRequest((request) => Number(request.url().match(/alerts\?after=(\d+)/)?.[1]) >= cursor - 1);
+  await assignIncident(mayday);
   await sendResponse(mayday, { status: "assigned", assignee: "h15" });
   await expectText(page.locator("#banners"), "Stop: no longer assigned to you");
   await swarm.closeIncidents();

@@ -111,3 +111,22 @@ func TestCursorExceedsThoseShownBeforeACrash(t *testing.T) {
 		require.Greater(m.t, post.getAlerts("").LikelyCursor, seenCursor, "the repeated findings may be others than the client has seen")
 	})
 }
+
+func TestChangedReadersOfOneEditRaiseTheCursor(t *testing.T) {
+	runMission(t, func(m *mission) {
+		m.moveRescuer(2, "south")
+		m.moveRescuer(3, "east")
+		m.send(m.nodes[1], "", client.Marker{UID: "store", Name: "public", Position: getPositionEast(10, 0)}, allHands)
+		m.send(m.nodes[1], "", client.Marker{UID: "store", Name: "private", Position: getPositionEast(10, 0)}, "team:south", "Ben@h3")
+		m.deliverAll()
+		checker := &cursorChecker{}
+		for _, step := range []struct{ team, expectedName string }{{"east", "public"}, {"south", "private"}, {"east", "public"}} {
+			m.moveRescuer(3, step.team)
+			m.deliverAll()
+			records := listAllIncidents(m.nodes[3], "")
+			require.Len(t, records, 1)
+			require.Equal(t, step.expectedName, records[0].Name)
+			checker.checkCursors(t, records)
+		}
+	})
+}
