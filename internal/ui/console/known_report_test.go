@@ -94,3 +94,16 @@ func TestKnownIssueExportShowsAnAssignedMarkerAsUnassigned(t *testing.T) {
 		require.Equal(m.t, "h1", m.nodes[0].getExportedCell("assignee"), "the CSV export lacks the assignee")
 	})
 }
+
+func TestKnownIssueShiftLogOmitsAnEventOfASlowClock(t *testing.T) {
+	knownissue.Expect(t, "the log selects its hours by each author's clock")
+	runMission(t, func(m *mission) {
+		m.clockSteps[m.nodes[1].self] = -24 * time.Hour
+		m.send(m.nodes[1], "", client.Mayday{Text: "Slow clock"}, allHands)
+		m.send(m.nodes[2], "", client.Mayday{Text: "Right clock"}, allHands)
+		m.deliverAll()
+		_, log, _ := strings.Cut(m.nodes[0].callEndpoint(http.MethodGet, "report.html", "").Body.String(), "Log since")
+		require.Contains(m.t, log, "Right clock")
+		require.Contains(m.t, log, "Slow clock", "the log lacks a mayday that has just arrived")
+	})
+}

@@ -1,0 +1,114 @@
+# Open bugs' causes, and leads that were not tried
+
+[Known issues](../docs/known-issues.md) describes each open bug, and its test has the steps. This page adds the causes and the finders' proposals, none of which was built.
+The "Open" part of each file in [bugs/](bugs) has what that fix left. Paths are under `internal/`.
+
+## Open finds
+
+**From an independent test of the mission log**
+
+| Bug | Cause | Proposal |
+|---|---|---|
+| An edit or a deletion misses earlier readers | An edit has only the scopes of its own message | Give a deletion the scopes of all known edits |
+| A team shows an assigned finding as `new`, or a closed one as open | `fold.areSightingsHandled` derives a sighting's status from other sightings, which differ by team | Let the post send a status event that names the sighting to its readers |
+| An assignee misses a withdrawal | `fold.applyBriefing` takes the end from the local grouping | End the briefing if the post's latest update has the trait `End` |
+| A full log misses its team's assigned finding | `replica.grantTo` makes no set for an assignee among the root's scopes | List an assigned root in a set that is not bulk |
+| An acknowledgement undoes an assignment | Each action repeats the assignee, with the next sequence number | Order changes of the assignee separately |
+| A new post reopens incidents of formats 1 to 4 | `replica.isTrusted` accepts an imported action only from a post | Let a post attest a revoked post's action |
+| Two tasks from one request; no fault for a revoked assignee | `AssignTask` sees only folded tasks, and `followTasks` checks no members | Reuse `awaitSentResponses` and the check of `followAssignments` |
+
+**From independent tests of the clients and connectors**
+
+| Bug | Cause | Proposal |
+|---|---|---|
+| A zoom from 4× to 1×, and a photo 0.4 s later: 17 m off, with an uncertainty of 6 m | The field of view is polled once a second, and its age is not in `autopilot.Pose.Age`. The resolution and the footprint use the same value | Wait for its next report too |
+| `scan URL1 URL2` requests only the first | `localscan.ScanFiles` scans videos one at a time | Read streams concurrently, or refuse further arguments |
+| An archived marker arrives expired | `client.Marker` does not carry `archive`. No TAK application was run | Carry it |
+| TAK's repetition undoes a correction | It is relayed each minute, and by each new connection, as a new edit | Compare it with that device's latest edit in the log |
+| TAK's position and "delivered" mark end with a connection | Both belong to the session | Keep them in the gateway, by device |
+| TAK's reply goes to the own team | `session.getRoom` maps every channel to the device's color | Show another team's channel as direct chat, and add the guests to team chat |
+
+**From an independent test of the operator's tools**
+
+| Bug | Steps and cause | Proposal |
+|---|---|---|
+| A spare locks a rescuer out | Enroll and install a spare, restore an earlier `mission/`, publish, enroll a rescuer, and switch the spare on. `identity.findNextID` issues the ID again, and an ID with two certificates is revoked. The rescuer's mayday gets 403 | Offer a way to skip IDs after a restore |
+| A shorter prefix isolates a new device | Replace a handheld in a full subnet, and follow `export`'s advice. The prefix decides the broadcast address and the handhelds' addresses | Warn when an export's prefix differs from the earlier ones |
+| The service cannot use another `data_directory` | Set `/mnt/ssd`, or omit the key. `ProtectSystem=strict` has no `ReadWritePaths`. Seen once for each value, under systemd 252 | Let the installer write a drop-in, or refuse the value |
+
+**From independent tests of delivery, and a new user's trial**
+
+| Bug | Cause | Proposal |
+|---|---|---|
+| One absent recipient fills the drones | An item with several recipients has no destination in `custody.isOverQuota` | Charge it to the recipients that lack it |
+| One phone delays its handheld's other persons | `allhands` serves one queue for each priority | Let the persons take turns |
+| The shift report omits and misdates events | `console/report.go` reads the incidents' present state | Build its log from the events |
+| A drone that starts disarmed takes work | `hasLanded` needs an earlier arming | Hand over while disarmed, with a setting for ground tests |
+
+## Leads
+
+These come from reading the code of 843f9177, and were not reproduced. Later fixes may have removed some.
+
+**From an independent test of the core**
+
+- After a post's replacement, a handheld that knows only the revocation omits the new post from a mayday to all hands and from a report. If the sender is lost, only the log's repair brings them.
+- A drone or a ferry with a short contact may give a whole partition a part of the key table.
+- A carrier opens a parcel once and ignores the error, so a post that gets it just before a new key may never list it.
+- The background check does not restore `0.watermark`. After its removal, a truncated log may raise no fault.
+- Drones offer all-hands entries by the sender's time of day, so a step back within a large backlog should give `early` flags.
+- One `action-in-answer` violation after damage to a post's data file was not examined.
+- Not run: key changes on emulated Wi-Fi, ferries on real processes or without GPS, and clock steps or team moves under load.
+
+**From an independent test of the clients and connectors**
+
+- A frozen live stream repeats one JPEG, which the camera drops by its digest, so it scans nothing and shows no fault. The same holds if every frame is blank or in visible light.
+- Damaged frames gave a second finding for one person, in two single runs.
+- Stopping a video soon after a restart finishes it with only the new pass's frames, and so omits people who were reported.
+- After a failed listing of the videos, a repeated upload with the same key fails its rename and deletes the earlier directory.
+- A read error in a subtitle track is ignored, and a camera then records the video as done without positions.
+- A position is extrapolated for up to 5 s while only `GLOBAL_POSITION_INT` is missing, and that age is not in the uncertainty.
+- `submit` names a live stream's gaps only at its end, and an urgent video waits for a decoder in the order of arrival.
+- Not run: mediamtx and `rtsps`, the packages for ATAK and WinTAK, mission downloads, the API's connection limits, `withdraw` beside a running `submit`, and a camera's `jobs?state=`.
+
+**From an independent test of the operator's tools**
+
+- A new post's task that arrives by repair before the roster has that post may be stored, and dropped for good by the fold.
+- `enroll handheld H5` is accepted if h5 is revoked, even under another callsign. A reply to `h5` would then reach another person.
+- A video that is uploaded while a backup reads the files is missing from it, although its jobs are in the snapshot.
+- The first backup that the deployment guide asks for precedes the templates, so exports after its restore have the default configuration and no maps.
+- Assigning 500 urgent messages of one sender took 190 s on a loaded host, and got slower with each.
+- Not run: slow disks during a backup, missions of hours, `swarmnet-radios@` with cards, the udev rule, and an enrollment that spreads only between handhelds.
+
+## Weak tests
+
+An audit of 843f9177 found these.
+
+| Test | Weakness | What it may hide |
+|---|---|---|
+| The trials `maybe_repeat` and `stale_carrier` | They wait 15 s, which was added after a failure | A repeat without a flag after a fast restore |
+| `TestNewsOnTheFloodLinksReachesEveryDrone` | It accepts 10% of outdated records | Lost directory updates, which are now a known issue |
+| Wi-Fi trials | At most two mass maydays, and 10 s more after an `unknown` job. `go test` runs 7 seeds, and about 1 in 200 fails. Four failing seeds were removed from `simulations.txt` | Slow deletions, and backlogs on Europe's channels |
+| Stream trials | They restore no image with open jobs | A second outcome |
+| The checks of messages | An entry with `WasEarly` is exempt from the duplicate check, and one lost disk explains every later flag | Repeats, and needless flags |
+| The check of P4 | A rollback removes both time limits | Slow outcomes after a restore |
+| The goodput of long deadlines, and the launcher's air tests | They run without hidden senders, and without overhearing | A collapse with hidden senders |
+| [Declared changes](test-changes.md) | A backlog keeps 3% of a radio instead of 5%, and receipts are collected over 12 drones instead of 20 | Slow backlogs |
+| `.ci/run` | It accepts the status 1 of `bench` on Wi-Fi, and `--safety` drops the rules `lease-valid` and `P4-decision`. It runs 19 of 67 field trials, and the upgrade tests skip without Git history | Expired leases, and regressions in upgrades and stalls |
+| `test/known_issues/run` | It succeeds if a test passes, and takes any violation as the expected one. The link's seed 6084 passes | A new loss on a listed seed |
+
+## Documents
+
+The same audit found promises that were narrowed after failed runs: the repair within 5 s became a target, a mayday's immediate third copy gained an exception for bursts, and some repeats without a flag became limits.
+The guarantees also cover few messages on loaded Wi-Fi, where most stay `queued`.
+
+A reading of all documents found 40 contradictions, which were not checked again after the fixes. Those that affect a user's decisions:
+
+- The README and P3 promise each message once and in order. `messages.md` and `api.md` allow `early`, `maybe_repeat`, and repeats after a `gap`.
+- P3 deletes nothing unread. `api.md` lets a full inbox delete what a named reader has not read.
+- P2 lets a refusal outlast a crash. "Beyond the conditions" lets it return as `restarted`, `pending` or `unknown`.
+- `guarantees.md` says that a restart costs no right answer, and that handhelds in contact agree. `architecture.md` ends a job as `unknown` after 60 s, and `incidents.md` allows other groupings.
+- `messages.md` never slows urgent messages. `all-hands.md` limits their rate for each sender.
+- `api.md` keeps a key for the whole mission. `guarantees.md` drops it with a lost disk, a backup or the retention.
+- `field-guide.md` says that what you send waits on the phone. `tasks.md` does not repeat a task's answer.
+- `simulator.md` requires two copies after 5 s and a recovery after 3 s. The known issues allow 11 s and 20 s.
+- `deployment.md` says that devices which were enrolled after a backup keep working, and that a disarmed drone hands over. Each has an exception among the known issues.
