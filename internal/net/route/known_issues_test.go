@@ -2,7 +2,6 @@ package route_test
 
 import (
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
@@ -12,6 +11,29 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 )
+
+// measureLongestOutdatedTime runs for 20 s. It returns how long one drone's record differed from one unchanged anchor of a handheld.
+func (w *wifiSwarm) measureLongestOutdatedTime(handheldCount int) (longest time.Duration) {
+	const interval = 100 * time.Millisecond
+	type record struct{ drone, handheld, anchor mesh.NodeID }
+	var previous map[record]time.Duration
+	for range 200 {
+		w.Run(interval)
+		current := map[record]time.Duration{}
+		for index := range handheldCount {
+			links := w.getRouter(handheld(index)).GetDroneLinks()
+			for _, id := range w.drones {
+				if len(links) > 0 && w.getRouter(id).GetRecordedAnchor(handheld(index)) != links[0].Peer.ID {
+					key := record{id, handheld(index), links[0].Peer.ID}
+					current[key] = previous[key] + interval
+					longest = max(longest, current[key])
+				}
+			}
+		}
+		previous = current
+	}
+	return longest
+}
 
 func TestKnownIssueLostDirectoryUpdateIsNotRepaired(t *testing.T) {
 	knownissue.Expect(t, "nothing repairs a gap in the directory's news on Wi-Fi")
@@ -23,18 +45,9 @@ func TestKnownIssueLostDirectoryUpdateIsNotRepaired(t *testing.T) {
 			handhelds = append(handhelds, geo.Point{X: random.Float64(), Y: random.Float64()}.Scale(0.9*(side-1)))
 		}
 		w := newPopulatedWiFiSwarm(t, newSquare(side, 0.9), handhelds)
-		areRecordsCurrent := func() bool {
-			for index := range handheldCount {
-				links := w.getRouter(handheld(index)).GetDroneLinks()
-				if len(links) == 0 || slices.ContainsFunc(w.drones, func(id mesh.NodeID) bool { return w.getRouter(id).GetRecordedAnchor(handheld(index)) != links[0].Peer.ID }) {
-					return false
-				}
-			}
-			return true
-		}
 		for step := range 6 {
 			require.True(t, w.RunUntil(20*time.Second, func() bool { return w.hasUsableRecords(handheldCount) }))
-			require.True(t, w.RunUntil(20*time.Second, areRecordsCurrent), "seed %d, step %d: a record names a former anchor after 20 s", seed, step)
+			require.Less(t, w.measureLongestOutdatedTime(handheldCount), 10*time.Second, "seed %d, step %d: a record names a former anchor", seed, step)
 			anchor := w.getRouter(w.drones[0]).GetRecordedAnchor(handheld(random.IntN(handheldCount)))
 			sides := map[mesh.NodeID]bool{}
 			for _, id := range w.drones {
