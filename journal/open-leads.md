@@ -47,7 +47,7 @@ The "Open" part of each file in [bugs/](bugs) has what that fix left. Paths are 
 
 ## Leads
 
-These come from reading the code of 843f9177, and were not reproduced. Later fixes may have removed some.
+Unless a line says otherwise, these come from reading the code of 843f9177, and were not reproduced. Later fixes may have removed some.
 
 **From an independent test of the core**
 
@@ -78,6 +78,11 @@ These come from reading the code of 843f9177, and were not reproduced. Later fix
 - The first backup that the deployment guide asks for precedes the templates, so exports after its restore have the default configuration and no maps.
 - Assigning 500 urgent messages of one sender took 190 s on a loaded host, and got slower with each.
 - Not run: slow disks during a backup, missions of hours, `swarmnet-radios@` with cards, the udev rule, and an enrollment that spreads only between handhelds.
+
+**From writing the known issues' tests**
+
+- The closure of a finding did not reach, within 30 s, a rescuer of another team whom its report had named as a recipient. That was seen in process, and not examined.
+- The TAK gateway has no text of its own for the closure of a finding without a position. The reporting team gets the post's response as chat, so no test showed a fault.
 
 ## Weak tests
 

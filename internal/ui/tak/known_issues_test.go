@@ -163,21 +163,3 @@ func TestKnownIssueEmergencyOmitsThePhonesLastFix(t *testing.T) {
 	emergency := connectDevice(t, startGateway(t, swarm, inprocess.Alpha1), "first").expectEvent(typeEmergency)
 	require.Contains(t, emergency.Point.Latitude+" "+emergency.Detail.Remarks.value.Text, "10.0123")
 }
-
-func TestKnownIssueClosureOfAFindingWithoutAPositionHasNoChat(t *testing.T) {
-	knownissue.Expect(t, "the chat of an ended finding has a text only for a withdrawal")
-	t.Parallel()
-	swarm := inprocess.Start(t, inprocess.Options{})
-	content, err := client.NewContent(client.SurvivorReport{JobID: "j", DetectionCount: 1, Probability: 0.99})
-	require.NoError(t, err)
-	sender := swarm.Connect(inprocess.Alpha2)
-	sent, err := sender.SendMessage(t.Context(), client.MessageRequest{To: []string{client.AddressCommandPost, "Alpha"}, Content: content})
-	require.NoError(t, err)
-	_, err = sender.AwaitMessage(inprocess.NewContext(t), sent.ID, client.MessageDelivered)
-	require.NoError(t, err)
-	device := connectDevice(t, startGateway(t, swarm, inprocess.Alpha1), "first")
-	report := device.expectEvent(typeChat)
-	_, err = swarm.Server.GetIncidentLog(swarm.GetHandheld(inprocess.CommandPost)).Respond(t.Context(), incident.ResponseRequest{Incident: sent.ID, Status: client.ResponseClosed}, "")
-	require.NoError(t, err)
-	require.NotEqual(t, report.Detail.Remarks.value.Text, device.expectEvent(typeChat).Detail.Remarks.value.Text, "the closure repeats the report")
-}
