@@ -21,8 +21,6 @@ The "Open" part of each file in [bugs/](bugs) has what that fix left. Paths are 
 
 | Bug | Cause | Proposal |
 |---|---|---|
-| A zoom from 4× to 1×, and a photo 0.4 s later: 17 m off, with an uncertainty of 6 m | The field of view is polled once a second, and its age is not in `autopilot.Pose.Age`. The resolution and the footprint use the same value | Wait for its next report too |
-| `scan URL1 URL2` requests only the first | `localscan.ScanFiles` scans videos one at a time | Read streams concurrently, or refuse further arguments |
 | An archived marker arrives expired | `client.Marker` does not carry `archive`. No TAK application was run | Carry it |
 | TAK's repetition undoes a correction | It is relayed each minute, and by each new connection, as a new edit | Compare it with that device's latest edit in the log |
 | TAK's position and "delivered" mark end with a connection | Both belong to the session | Keep them in the gateway, by device |
