@@ -23,7 +23,7 @@ No packet has changed. The tests are in `internal/testbed/simulator/mayday_path_
 ## Cost
 
 A search takes a handheld off its drone for about 0.8 s on each other channel. A fleet of which more than half is enrolled but on the ground causes one after 8 s, and at growing intervals up to 5 minutes.
-With all drones reachable there is none. In the three tested layouts, the post has all 8 maydays after 11, 12 and 32 s.
+With all drones reachable there is none. Posts and gateways [search less](bug-624-search-delays-maydays.md). In the three tested layouts, the post has all 8 maydays after 11, 12 and 32 s.
 
 `TestRandomCarriedMessagesTakeAnyPathToThePost` draws backlogs, restarts and paths.
 

@@ -10,7 +10,7 @@
 
 **Options.** Repeating the last minutes of chat on each connection would repeat messages on a second device. Waiting for an empty send queue could starve on a busy connection, so the gateway keeps stream offsets. `TCP_USER_TIMEOUT` also ends a connection whose peer does not read, so bodies above 32 KiB go without it.
 
-**Cost.** One `getsockopt` for each event of a device, and a keepalive probe every 2 s on an idle client connection. Neither was timed. A command now exits with 5 in an outage that it used to wait out in silence.
+**Cost.** One `getsockopt` for each event of a device, and a keepalive probe every 2 s on an idle client connection. Neither was timed. A command now exits with 5 in an outage that it used to wait out in silence, except [`send --mayday`](bug-662-mayday-gives-up.md).
 
 **Tests.** `tak.TestChatOfAnOutageReachesTheNextConnection`, `client.TestDroppedPacketsEndACallBeforeTheSilenceTimeout`, `cli.TestFollowReportsAnOutageAndItsEnd` and `cli.TestFollowEndsOnAnUntrustedCertificate`.
 

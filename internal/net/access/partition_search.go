@@ -20,6 +20,8 @@ const (
 	unansweredLifetime = 5 * time.Second
 	// partitionTrialTime keeps a handheld with a drone that a search has found, until its messages have been repeated there.
 	partitionTrialTime = 8 * time.Second
+	// gatewayScanInterval separates the scans of a handheld with direct links. Consecutive gaps would outlast the relayGrace of its peers.
+	gatewayScanInterval = 3 * time.Second
 )
 
 // Unanswered describes a handheld's urgent messages whose recipients are silent. The zero value is none.
@@ -60,8 +62,9 @@ func (r *Roamer) SetUnanswered(getUnanswered func() Unanswered) {
 	r.search.getUnanswered = getUnanswered
 }
 
-// updateSearch starts or ends a search, for a drone that reaches reachableCount drones.
-func (s *partitionSearch) updateSearch(reachableCount, channelCount int, now time.Duration) {
+// updateSearch starts or ends a search, for a drone that reaches reachableCount drones. If isGateway is set, only a mayday counts as
+// unanswered, because the trial of another drone interrupts the maydays of the relayed handhelds.
+func (s *partitionSearch) updateSearch(reachableCount, channelCount int, isGateway bool, now time.Duration) {
 	fleetSize, unanswered := s.getFleetSize(), Unanswered{}
 	if 2*reachableCount < fleetSize {
 		s.minorityTime = min(s.minorityTime, now)
@@ -72,7 +75,7 @@ func (s *partitionSearch) updateSearch(reachableCount, channelCount int, now tim
 		if current := s.getUnanswered(); current != (Unanswered{}) {
 			s.unanswered, s.unansweredUntil = current, now+unansweredLifetime
 		}
-		if now < s.unansweredUntil {
+		if now < s.unansweredUntil && (s.unanswered.HasMayday || !isGateway) {
 			unanswered = s.unanswered
 		}
 	}
@@ -106,11 +109,14 @@ func (r *Roamer) advanceSearch(isBusy bool, now time.Duration) bool {
 			return true
 		}
 	}
-	s.updateSearch(r.selected.reachableCount, len(r.radio.Channels), now)
+	s.updateSearch(r.selected.reachableCount, len(r.radio.Channels), r.companions.HasLinks(), now)
 	if s.remainingCount == 0 || now < s.resumeTime || isBusy && now-max(s.resumeTime, s.endTime) < maxPostponement {
 		return false
 	}
 	s.remainingCount, s.endTime = s.remainingCount-1, now
+	if r.companions.HasLinks() {
+		s.resumeTime = now + gatewayScanInterval
+	}
 	r.next = nil
 	if r.radio.Channels[s.remainingCount] != *r.channel {
 		s.isScanning = true

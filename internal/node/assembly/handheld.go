@@ -49,7 +49,9 @@ func NewHandheld(config Config) (*Handheld, error) {
 		})
 	}
 	n.Presence = presence.NewTable(presence.Config{Environment: environment, Network: n.Router, Navigator: config.Navigator})
-	n.Router.SetUnanswered(func() (time.Duration, bool) { return n.Messages.FindUnanswered() })
+	if config.Keyring.GetSelf().Role != identity.RoleCommandPost { // a post in another partition would miss the maydays of its own
+		n.Router.SetUnanswered(func() (time.Duration, bool) { return n.Messages.FindUnanswered() })
+	}
 	n.Attachments = attachment.NewEndpoint(attachment.EndpointConfig{
 		Environment: environment, Network: n.Router, Transfers: n.Transfers, Keyring: config.Keyring, Store: config.Store, Tuning: config.Tuning.Attachment,
 		GetPathDelay: func() time.Duration { return n.Messages.GetFeedbackTimeout() }, ListDirectPeers: n.Router.ListDirectPeers,

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -18,6 +19,9 @@ import (
 	"github.com/vuhara/swarmnet/internal/compute/photo"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 )
+
+// maydayOutageTimeout is about the time for which Linux repeats a SYN packet.
+const maydayOutageTimeout = 2 * time.Minute
 
 var awaitableStates = []string{string(client.MessageQueued), string(client.MessageStored), string(client.MessageDelivered)}
 
@@ -65,7 +69,7 @@ func (o *sendOptions) runCommand(command *cobra.Command, arguments []string) err
 	if err := o.checkUsage(arguments); err != nil {
 		return WrapUsageError(command, err)
 	}
-	handheld, err := o.connectToHandheld(command.Context())
+	handheld, err := callThroughOutage(o, command, func() (*client.Handheld, error) { return o.connectToHandheld(command.Context()) })
 	if err != nil {
 		return err
 	}
@@ -81,7 +85,7 @@ func (o *sendOptions) runCommand(command *cobra.Command, arguments []string) err
 	}
 	var queued []client.Message
 	for _, request := range requests {
-		sent, err := handheld.SendMessage(command.Context(), request)
+		sent, err := callThroughOutage(o, command, func() (client.Message, error) { return handheld.SendMessage(command.Context(), request) })
 		if mayday, isMayday := request.Decode().(*client.Mayday); isMayday && isKeyConflict(err) && (o.isMayday || o.isMaydayCancel) {
 			sent, err = repeatMayday(command.Context(), handheld, request, *mayday, err)
 		}
@@ -96,6 +100,22 @@ func (o *sendOptions) runCommand(command *cobra.Command, arguments []string) err
 		err = cmp.Or(err, printResult(&o.commonOptions, command.OutOrStdout(), sent, formatMessage), waitErr, getMessageError(sent))
 	}
 	return err
+}
+
+// callThroughOutage returns the result of call. For a mayday or its cancellation, it repeats call for up to
+// maydayOutageTimeout while the packets to the handheld are lost.
+func callThroughOutage[T any](o *sendOptions, command *cobra.Command, call func() (T, error)) (T, error) {
+	deadline := time.Now().Add(maydayOutageTimeout)
+	for isRetry := false; ; isRetry = true {
+		result, err := call()
+		networkErr, isNetworkError := errors.AsType[*net.OpError](err)
+		if !o.isMayday && !o.isMaydayCancel || !isNetworkError || !networkErr.Timeout() || command.Context().Err() != nil || time.Now().After(deadline) {
+			return result, err
+		}
+		if !isRetry {
+			command.PrintErrf("warning: the handheld has NOT confirmed the message; retrying for %v: %s\n", maydayOutageTimeout, escapeText(err.Error()))
+		}
+	}
 }
 
 func (o *sendOptions) checkUsage(arguments []string) error {
@@ -122,11 +142,11 @@ func (o *sendOptions) buildMayday(command *cobra.Command, handheld *client.Handh
 		}
 		text = strings.TrimSpace(input.DecodeText(body))
 	}
-	status, err := handheld.GetStatus(command.Context())
+	status, err := callThroughOutage(o, command, func() (client.Status, error) { return handheld.GetStatus(command.Context()) })
 	if err != nil {
 		return err
 	}
-	o.request.To = []string{client.AddressAllHands}
+	o.request.To, o.request.IdempotencyKey = []string{client.AddressAllHands}, cmp.Or(o.request.IdempotencyKey, client.NewIdempotencyKey())
 	o.request.Content, err = client.NewContent(client.Mayday{Cancel: o.isMaydayCancel, Text: text, Position: status.Position})
 	return err
 }
