@@ -104,7 +104,7 @@ var mutations = []mutation{
 	{"early-message-never-listed", messageTests, []edit{{"protocol/message/receiver.go", "if delivery.Flag == FlagEarly {", "if false {"}}},
 	{"mark-of-early-message-trusted", messageTests, []edit{{"protocol/message/early.go", " || r.inbox.early.Has(current.sealedPredecessor)", ""}}},
 	{"witnessed-run-ignored", messageTests, []edit{{"protocol/message/endpoint.go", "e.port.RaiseRun(shown)", "_ = shown"}}},
-	{"receipt-with-duplicate-key", messageTests, []edit{{"protocol/message/receiver.go", "isDuplicated && ", "isDuplicated && false && "}}},
+	{"receipt-with-duplicate-key", messageTests, []edit{{"protocol/message/receiver.go", "!duplicate.AllowsReceipts(r.Environment) && ", "!duplicate.AllowsReceipts(r.Environment) && false && "}}},
 	{"unknown-cursor-trusted", messageTests, []edit{{"protocol/message/inbox_cursor.go", "after == 0 || b.isIssued(after)", "after <= b.lastCursor"}}},
 	{"private-message-shared", apiTests, []edit{{"service/visibility.go", "slices.Contains(addressees, u.Phone)", "true"}}},
 
@@ -131,6 +131,6 @@ var mutations = []mutation{
 	{"no-watermark", storeTests, []edit{{"store/wal/watermark.go", "w.writeRecord(number, 0)", ""}}},
 	{"no-loss-file", storeTests, []edit{{"store/loss_file.go", "if slices.Contains(names, lossFileName) {", "if false && slices.Contains(names, lossFileName) {"}}},
 	{"release-after-failed-move", storeTests, []edit{{"store/archiver.go", "if err == nil {\n\t\treturn items, nil", "if true {\nreturn items, err"}}},
-	{"no-urgent-reserve", storeTests, []edit{{"store/space.go", "return 2 * reserveBytes", "return reserveBytes"}}},
-	{"no-incoming-urgent-reserve", storeTests, []edit{{"store/space.go", "return 2*reserveBytes - reserveBytes/4", "return reserveBytes"}}},
+	{"no-urgent-reserve", storeTests, []edit{{"store/reserve.go", "usableBytes := r.sizeBytes", "usableBytes := 0 * r.sizeBytes"}}},
+	{"no-incoming-urgent-reserve", storeTests, []edit{{"store/reserve.go", "usableBytes -= r.sizeBytes / 4", "usableBytes = 0"}}},
 }
