@@ -226,6 +226,11 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Measuring against the previous release on one host](measurements-one-host.md)
 - [Every reference scenario after late admission](release-measurements.md)
 - [Every scenario after the redesigns](format-5-measurements.md)
+- [An independent check of the fixes for flights, channels, imports, isolation and the mission log](check-of-imports-and-mission-log-fixes.md)
+- [A check of the fixes for messages and scans](check-of-message-and-scan-fixes.md)
+- [Check of the fixes for mayday paths, privacy and clients](check-of-paths-privacy-and-clients-fixes.md)
+- [Open bugs' causes, and leads that were not tried](open-leads.md)
+- [Three reproduction scripts that correct fixes outdated](replaced-scripts.md)
 
 ## Bugs
 
@@ -316,6 +321,46 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [311: Checker rules and tests that were loosened](bugs/bug-311-loosened-rules.md)
 - [312: The documents contradict each other](bugs/bug-312-contradicting-documents.md)
 - [313: A job command or a video's decoder can read the device's key](bugs/bug-313-commands-can-read-the-key.md)
+- [611: A refused write left memory changed](bugs/bug-611-refused-write-changes-memory.md)
+- [612: State was confirmed or shown before its sync](bugs/bug-612-confirmed-before-sync.md)
+- [613: Derived views were not rebuilt after damage](bugs/bug-613-rebuild-views.md)
+- [614: One failing read of the mission log blocked every later event](bugs/bug-614-mission-log.md)
+- [614: A stalled or failing read blocked everything behind it](bugs/bug-614-stalled-reads.md)
+- [615: A disk stall sustained itself, and a large store refused writes](bugs/bug-615-stall-sustains-itself.md)
+- [621: Repaired and delivered events took their cursors from two counters](bugs/bug-621-one-cursor.md)
+- [622: A hidden cap changed the answer](bugs/bug-622-hidden-caps.md)
+- [623: A mayday or an urgent order waited behind ordinary work](bugs/bug-623-maydays-behind-ordinary-work.md)
+- [624: A mayday does not take a path that exists](bugs/bug-624-mayday-paths.md)
+- [624: The search for other partitions delayed other handhelds' maydays](bugs/bug-624-search-delays-maydays.md)
+- [625: A message was accepted that could never be sent or read](bugs/bug-625-unsendable-messages.md)
+- [626: Unbounded work in one turn of the event loop](bugs/bug-626-bounded-turns.md)
+- [627: A picture had fewer copies than its message claimed](bugs/bug-627-copies-of-pictures.md)
+- [628: The order broke without any loss](bugs/bug-628-early-without-a-loss.md)
+- [629: Flags were wrong after a lost disk](bugs/bug-629-flags-after-a-lost-disk.md)
+- [631: People of a file with several frames were dropped, misplaced or counted many times](bugs/bug-631-people-of-several-frames.md)
+- [632: `submit` took an image as finished that was never scanned or reported](bugs/bug-632-unscanned-image-taken-as-finished.md)
+- [633: An accepted job never got its result](bugs/bug-633-accepted-job-without-result.md)
+- [634: "Nobody" without a search for people](bugs/bug-634-nobody-without-a-search.md)
+- [635: A job was neither accepted nor refused within 2 s](bugs/bug-635-neither-accepted-nor-refused.md)
+- [636: One image became two findings](bugs/bug-636-one-image-two-findings.md)
+- [637: One input excluded a handheld, and `submit` ended without a result or its batch](bugs/bug-637-local-scan-and-submit.md)
+- [641: Private text reached the wrong person](bugs/bug-641-private-text.md)
+- [642: A name or an address stood for an identity](bugs/bug-642-names-as-identities.md)
+- [643: Other programs could read secrets, and a password was printed](bugs/bug-643-secrets-leak.md)
+- [647: An answer skipped the outsider who asked](bugs/bug-647-skipped-guests.md)
+- [651: A full inbox deleted an unpaired phone's messages, and ignored a lagging reader](bugs/bug-651-unpaired-readers.md)
+- [652: A restored node acts on its old state](bugs/bug-652-restored-node-acts-on-old-state.md)
+- [653: `backup` and `restore` succeed with incomplete data, or fail when they are needed](bugs/bug-653-incomplete-backup-or-restore.md)
+- [654: A replacement does not continue its predecessor](bugs/bug-654-replacement-does-not-continue.md)
+- [661: Planned flights could not be flown](bugs/bug-661-planned-flights.md)
+- [662: `send --mayday` gave up in a short outage](bugs/bug-662-mayday-gives-up.md)
+- [662: Clients lost messages in silence](bugs/bug-662-silent-connections.md)
+- [663: The pages hid maydays or claimed what did not happen](bugs/bug-663-pages.md)
+- [664: Imports changed or dropped parts of a file in silence](bugs/bug-664-imports-change-files.md)
+- [667: The planner and the node read a country's rules differently](bugs/bug-667-regulatory-rules.md)
+- [671: Maydays collapse a relayed team](bugs/bug-671-maydays-collapse-relayed-team.md)
+- [671: A window with a backlog stayed small after an outage](bugs/bug-671-window-stays-small.md)
+- [672: A short lag throttled a drone for many seconds](bugs/bug-672-short-lag.md)
 - [`submit --watch` never finished a partly scanned video](bugs/bug-new-abandoned-partial-video.md)
 - [Unicasts to absent handhelds delay the storage of later messages](bugs/bug-new-absent-handhelds-delay-storage.md)
 - [Absent recipients used up the limits of everybody](bugs/bug-new-absent-recipients-exhaust-limits.md)
@@ -504,3 +549,17 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [A withdrawn false alarm kept another person from being reported](bugs/bug-new-withdrawal-mutes-other-person.md)
 - [A withdrawn sighting kept a closed finding open](bugs/bug-new-withdrawn-sighting-stays-assigned.md)
 - [Zeroed sectors beside silent audio gave "nobody found"](bugs/bug-new-zeros-beside-silence.md)
+- [An enrollment could issue an ID that stopped messages to all hands](bugs/bug-enrollment-beyond-highest-id.md)
+- [Without GPS, drones that stayed got copies for a ferry](bugs/bug-ferry-copies-without-gps.md)
+- [A TAK device that connected late missed a request or a withdrawal](bugs/bug-new-late-tak-device.md)
+- [A running store lost its records when its files were replaced or its directory was removed](bugs/bug-new-replaced-store-files.md)
+- [A part of the key table made maydays unreadable](bugs/bug-partial-key-table.md)
+- [A mayday to a team was refused after a member's revocation](bugs/bug-revocation-refuses-team-mayday.md)
+- [A scan's time slice could end before the scan ran](bugs/bug-time-slice-without-progress.md)
+- [A message that could not be opened hid its sender's later ones without a limit](bugs/bug-unreadable-predecessor.md)
+- [`scan` never opened a second stream](bugs/bug-video-arguments-after-a-stream.md)
+- [A confirmed upload was dropped, rewritten or scanned in part](bugs/bug-video-confirmed-upload-lost.md)
+- [A video's display rotation misplaced people](bugs/bug-video-display-rotation.md)
+- [A video's picture that did not show the ground was scanned as if it did](bugs/bug-video-picture-without-ground.md)
+- [A stalled decoder stopped a camera's videos without a fault](bugs/bug-video-stalled-decoder.md)
+- [A zoom misplaced a person beyond the uncertainty](bugs/bug-video-zoom-before-its-report.md)

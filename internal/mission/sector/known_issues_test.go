@@ -22,3 +22,13 @@ func TestKnownIssueGridHasANarrowCell(t *testing.T) {
 		require.GreaterOrEqual(t, high.X-low.X, float64(minCellM), "width of %s in m", cell.Name)
 	}
 }
+
+func TestKnownIssueImportDropsASnippetWithoutANote(t *testing.T) {
+	knownissue.Expect(t, "an import reads only the name and the description of a placemark")
+	sectors, notes, err := ParseFile([]byte(`<kml><Placemark><Snippet>Stay out</Snippet><Polygon><outerBoundaryIs><LinearRing>` +
+		`<coordinates>0,0 0.009,0 0.009,0.009 0,0</coordinates></LinearRing></outerBoundaryIs></Polygon></Placemark></kml>`))
+	require.NoError(t, err)
+	if len(notes) == 0 {
+		require.Contains(t, sectors[0].Remarks, "Stay out", "the snippet is dropped without a note")
+	}
+}
