@@ -7,16 +7,20 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/secretfile"
 	"github.com/vuhara/swarmnet/internal/node/host"
 	"github.com/vuhara/swarmnet/internal/store"
 )
 
-// A store reuses the names of its files, so an older copy that is put over it can replace all of them. Each start and stop
-// therefore raises a number, first in the content of runCounterName, and then in the name of an empty file. Such a copy
-// lowers the content, and leaves that name.
+// A store reuses the names of its files, so an older copy that is put over it can replace all of them. Each start, stop and
+// runMarkerInterval therefore raises a number, first in the content of runCounterName, and then in the name of an empty file.
+// Such a copy lowers the content, and leaves that name.
 const runCounterName, runMarkerExtension = "run.counter", ".run"
+
+// runMarkerInterval is the age from which a snapshot of the present run is detected.
+const runMarkerInterval = time.Minute
 
 // listRunMarkers returns the names of the markers in the store's directory, and the highest number among them.
 func listRunMarkers(directory string) (names []string, lastNumber uint64) {
@@ -30,12 +34,18 @@ func listRunMarkers(directory string) (names []string, lastNumber uint64) {
 	return names, lastNumber
 }
 
-// detectOlderCopy makes the next opening of the store in directory report a loss, if an older copy was put over it.
-func detectOlderCopy(directory string) error {
+// hasOlderCopy reports whether the counter in directory is below a marker. An absent or damaged counter shows nothing.
+func hasOlderCopy(directory string) bool {
+	_, lastNumber := listRunMarkers(directory)
 	content, _ := os.ReadFile(filepath.Join(directory, runCounterName))
 	counter, err := strconv.ParseUint(strings.TrimSpace(string(content)), 10, 63)
-	if _, lastNumber := listRunMarkers(directory); err != nil || counter >= lastNumber {
-		return nil // an absent or damaged counter shows nothing
+	return err == nil && counter < lastNumber
+}
+
+// detectOlderCopy makes the next opening of the store in directory report a loss, if an older copy was put over it.
+func detectOlderCopy(directory string) error {
+	if !hasOlderCopy(directory) {
+		return nil
 	}
 	fileSystem, err := host.OpenDirectory(directory)
 	if err != nil {
@@ -57,16 +67,30 @@ func advanceRunMarker(directory string) error {
 	return err
 }
 
-// markRun advances the marker of the open store in directory, without delaying the start, and again before the store is closed.
+// markRun advances the marker of the open store in directory, without delaying the start, then once per runMarkerInterval,
+// and before the store is closed. After a copy was put over the running store, it leaves the marker for the next start.
 func (p *process) markRun(directory string) {
 	advance := func() {
 		if err := advanceRunMarker(directory); err != nil {
 			p.logger.Warn("cannot number this run, so a copy that is put over the store may raise no fault", "error", err.Error())
 		}
 	}
-	p.tasks.Go(advance)
+	advanceUnlessCopied := func() {
+		if !hasOlderCopy(directory) {
+			advance()
+		}
+	}
+	p.tasks.Go(func() {
+		for advance(); ; advanceUnlessCopied() {
+			select {
+			case <-p.ctx.Done():
+				return
+			case <-time.After(runMarkerInterval):
+			}
+		}
+	})
 	p.closers = append(p.closers, func() error {
-		advance()
+		advanceUnlessCopied()
 		return nil
 	})
 }

@@ -163,6 +163,7 @@ func (a *archiver) restoreReleased(released []wal.ReleasedItem) {
 func (a *archiver) rewriteRemovedFiles() (err error) {
 	e := a.engine
 	hasWork := e.archive.VerifyNames()
+	e.archive.VerifyManifests()
 	for ; e.archive.HasUnsavedFile(); e.archive.VerifyNames() {
 		removal := e.log.PlanSpareRemoval()
 		if removal == nil {

@@ -19,8 +19,7 @@ func (a *Archive) Verify() {
 		return
 	}
 	a.unreadableFiles = nil
-	a.manifest.verifyCopies()
-	_ = a.saveManifest() // Apply reports a failure that lasts.
+	a.repairManifests()
 	if len(dataFiles) == 0 {
 		return
 	}
@@ -72,6 +71,20 @@ func (a *Archive) verifyIndex(index *indexFile) {
 	a.countIncident(err)
 }
 
+// VerifyManifests writes a manifest again that is damaged, missing or from an older copy of the directory.
+func (a *Archive) VerifyManifests() {
+	a.writeMutex.Lock()
+	defer a.writeMutex.Unlock()
+	if !a.isClosed {
+		a.repairManifests()
+	}
+}
+
+func (a *Archive) repairManifests() {
+	a.manifest.verifyCopies()
+	_ = a.saveManifest() // Apply reports a failure that lasts.
+}
+
 // VerifyNames writes the files again that were removed from the directory. It leaves an index to Compact, and reports that.
 func (a *Archive) VerifyNames() (hasMissingIndex bool) {
 	a.writeMutex.Lock()
@@ -92,8 +105,7 @@ func (a *Archive) VerifyNames() (hasMissingIndex bool) {
 		}
 	}
 	if !isPresent(manifestNames[0]) || !isPresent(manifestNames[1]) {
-		a.manifest.verifyCopies()
-		_ = a.saveManifest() // Apply reports a failure that lasts.
+		a.repairManifests()
 	}
 	return hasMissingIndex
 }

@@ -151,6 +151,7 @@ func (l *Log) Close() (err error) {
 	for _, opened := range slices.Concat(l.pinned, l.active, l.spares, l.discarded) {
 		err = errors.Join(err, opened.file.Close())
 	}
+	l.watermark.replaceIfRemoved(l.config)
 	l.watermark.writeRecord(l.lastFrameNumber, watermarkBytes)
 	return errors.Join(err, l.watermark.closeFile())
 }

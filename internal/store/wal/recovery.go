@@ -209,6 +209,7 @@ func (r *Recovery) wasClosed() bool {
 func (r *Recovery) OpenLog() (l *Log, err error) {
 	l = r.log
 	l.watermark = openWatermark(l.config, r.isWatermarkIntact)
+	l.watermark.number = r.lastCommitNumber
 	if r.closedNumber > 0 || r.isWatermarkIntact && !r.isClosedNumberIntact {
 		l.watermark.clearClosedNumber()
 	}

@@ -35,6 +35,7 @@ func ForgetClose(fileSystem files.System) error {
 // watermark is that file. The log works without it, so only lowerTo returns an error.
 type watermark struct {
 	file           files.File // nil if it could not be created
+	number         uint64     // of the latest synced frame with items
 	isClearPending bool       // the sync of clearClosedNumber has failed
 }
 
@@ -74,6 +75,7 @@ func openWatermark(config Config, isIntact bool) watermark {
 }
 
 func (w *watermark) raiseTo(number uint64) {
+	w.number = number
 	w.writeRecord(number, 0)
 	if w.isClearPending {
 		w.clearClosedNumber()
@@ -114,6 +116,16 @@ func (w *watermark) lowerTo(number uint64) error {
 		return nil
 	}
 	return files.WriteAndSync(w.file, encodeWatermark(number), 0)
+}
+
+// replaceIfRemoved runs during Close. It creates the file again if another program has removed or replaced it.
+func (w *watermark) replaceIfRemoved(config Config) {
+	if w.file == nil || files.ListPresent(config.FileSystem)(watermarkName) {
+		return
+	}
+	_ = w.file.Close() // Its data is unreachable.
+	w.file = openWatermark(config, false).file
+	w.writeRecord(w.number, 0)
 }
 
 func (w *watermark) closeFile() error {
