@@ -20,6 +20,8 @@ const (
 	catchUpTimeout = 15 * time.Second
 	// caughtUpKey holds the store's restore ID once the disk has been compared with a command post, or on a post with anybody.
 	caughtUpKey = "mission/caught-up"
+	// adoptedKey exists once the disk has events of a predecessor's backup, which makes it a restored one without a restore ID.
+	adoptedKey = "mission/adopted"
 )
 
 // CatchUp is a snapshot of the catch-up.
@@ -50,7 +52,10 @@ func (r *Replica) GetCatchUp() CatchUp { return r.catchUp.CatchUp }
 func (r *Replica) recoverCatchUp() {
 	restoreID := r.config.Store.GetRestoreID()
 	caughtUpID, err := r.config.Store.Get(caughtUpKey)
-	if r.catchUp.isCaughtUp = err == nil && bytes.Equal(caughtUpID, restoreID); restoreID != nil && !r.catchUp.isCaughtUp {
+	if r.catchUp.isCaughtUp = err == nil && bytes.Equal(caughtUpID, restoreID); r.catchUp.isCaughtUp {
+		return
+	}
+	if _, err := r.config.Store.Get(adoptedKey); restoreID != nil || err == nil {
 		r.beginCatchUp()
 	}
 }

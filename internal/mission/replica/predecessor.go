@@ -137,6 +137,7 @@ func (r *Replica) Adopt(values [][]byte, done func(error)) {
 	if !r.catchUp.hasBegun {
 		r.beginCatchUp()
 	}
+	r.enqueue(input{apply: func(t *transaction) { t.writes.Set(adoptedKey, store.Operation{Key: adoptedKey, Value: []byte{}}) }})
 	for _, value := range values {
 		if stored, isValid := decodeStored(value); isValid && !stored.isTombstone() && r.isTrusted(&stored.Event) {
 			stored.Cursor = 0

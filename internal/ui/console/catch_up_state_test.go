@@ -12,6 +12,7 @@ import (
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/mission/fold"
 	"github.com/vuhara/swarmnet/internal/mission/incident"
+	"github.com/vuhara/swarmnet/internal/mission/replica"
 	"github.com/vuhara/swarmnet/internal/store"
 )
 
@@ -118,4 +119,33 @@ func TestAnswerAfterARestoreOutlastsTheCatchUp(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestCatchUpOfAReplacementWithABackupOutlastsARestart(t *testing.T) {
+	runMission(t, func(m *mission) {
+		lost := m.nodes[0]
+		m.send(m.nodes[1], "", client.Mayday{Text: "first"}, client.AddressCommandPost)
+		m.deliverAll()
+		var values [][]byte
+		lost.applyChange(func() {
+			for _, record := range lost.records.Values() {
+				if replica.IsEventKey(record.Key) {
+					values = append(values, record.Value)
+				}
+			}
+		})
+		require.NotEmpty(m.t, values)
+		lost.stop()
+		post, adopted := m.replaceHandheld(lost), make(chan error, 1)
+		post.applyChange(func() { post.process.replica.Adopt(values, func(err error) { adopted <- err }) })
+		require.NoError(m.t, <-adopted)
+		m.restart(post)
+		time.Sleep(time.Hour)
+		require.True(m.t, post.isCatchingUp(), "without contact")
+		m.connect([]*commandPost{post, m.nodes[1], m.nodes[2]})
+		time.Sleep(2 * time.Minute)
+		require.False(m.t, post.isCatchingUp())
+		m.restart(post)
+		require.False(m.t, post.isCatchingUp(), "after a complete catch-up")
+	})
 }
