@@ -231,6 +231,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Check of the fixes for mayday paths, privacy and clients](check-of-paths-privacy-and-clients-fixes.md)
 - [Open bugs' causes, and leads that were not tried](open-leads.md)
 - [Three reproduction scripts that correct fixes outdated](replaced-scripts.md)
+- [Check of the fixes for disks, backups and replacements](check-of-disk-and-restore-fixes.md)
 
 ## Bugs
 
