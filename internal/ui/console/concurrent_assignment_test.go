@@ -23,6 +23,6 @@ func TestKnownIssueAcknowledgementKeepsAReleasedAssignee(t *testing.T) {
 		m.respond(post, id, client.ResponseAcknowledged, "")
 		m.deliverAll()
 		shownAddress := post.listIncidents("message_id=" + id)[0].AssigneeAddress
-		require.Equal(t, shownAddress == "h2", len(listAssignments(m.nodes[2])) > 0, "the post shows the assignee %s", shownAddress)
+		require.Equal(m.t, shownAddress == "h2", len(listAssignments(m.nodes[2])) > 0, "the post shows the assignee %s", shownAddress)
 	})
 }
