@@ -28,6 +28,8 @@ became too few events, and the assignment carried the small report. The fault ne
 **A later failure.** The fix of [bug 641](bug-641-private-text.md) made a name depend on the readers of a part, which `hasSameContent` ignored at first.
 Without the line that compares them, seeds 7, 16 and 19 failed in 3 of 45 runs, and with it in none of 45. `TestChangedReadersOfOneEditRaiseTheCursor` fails without it.
 A seed fixes the random numbers of the operations, but not the order of goroutines. That order decides which datagram is lost, and later operations depend on what arrived.
+One of about 470 further histories, with seed 4, timed out while it waited for the inbox's acknowledgement. The test's inbox kept its deleted range on an erased or restored disk,
+so a restart skipped new entries. `TestInboxOfAReplacedDiskIsAcknowledgedAfterARestart` gave the same timeout until the fixture was corrected.
 
 **Open.** A listing selects its incidents and then reads them, so by the code, a fold between both steps can show a higher cursor than that of an incident that it omits. No test has shown that.
 A browser's first visit takes the inbox's cursor as "now". After a large repair it can therefore announce the end of a mayday that ended shortly before the visit.

@@ -110,3 +110,25 @@ func TestReopenedMaydayIsShownAlthoughItIsDamaged(t *testing.T) {
 		require.ElementsMatch(m.t, summarizeIncidents(other.listIncidents("")), summarizeIncidents(post.listIncidents("")))
 	})
 }
+
+func TestInboxOfAReplacedDiskIsAcknowledgedAfterARestart(t *testing.T) {
+	for _, isRestored := range []bool{false, true} {
+		t.Run(fmt.Sprint("isRestored ", isRestored), func(t *testing.T) {
+			runMission(t, func(m *mission) {
+				p := m.nodes[2]
+				restoreBackup := m.createBackup(p)
+				p.receiveMessage(1, client.ContentTypeMayday, client.Mayday{Text: "first"})
+				p.awaitWritten()
+				if isRestored {
+					restoreBackup()
+				} else {
+					m.eraseDisk(p)
+				}
+				p.receiveMessage(3, client.ContentTypeMayday, client.Mayday{Text: "second"})
+				m.restart(p)
+				p.awaitWritten()
+				require.Len(t, p.listIncidents("q=second"), 1)
+			})
+		})
+	}
+}

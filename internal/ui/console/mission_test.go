@@ -145,7 +145,7 @@ func (m *mission) sendDatagram(origin mesh.Peer, destination mesh.NodeID, payloa
 func (m *mission) eraseDisk(p *commandPost) {
 	p.stop()
 	m.erasedSent, m.erasedIDs[p.self] = append(m.erasedSent, p.outbox...), true
-	p.inbox, p.outbox, p.records, p.acknowledged = nil, nil, newRecords(), 0
+	p.inbox, p.outbox, p.records, p.acknowledged, p.deletedCursor = nil, nil, newRecords(), 0, 0
 	m.restart(p)
 }
 

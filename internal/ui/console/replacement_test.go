@@ -28,12 +28,12 @@ func (m *mission) enrollEmptyPost(callsign string) *commandPost {
 
 func (m *mission) createBackup(p *commandPost) (restoreBackup func()) {
 	unlock := p.lockState()
-	records, inbox, outbox, acknowledged := p.records.Copy(), slices.Clone(p.inbox), slices.Clone(p.outbox), p.acknowledged
+	records, inbox, outbox, acknowledged, deletedCursor := p.records.Copy(), slices.Clone(p.inbox), slices.Clone(p.outbox), p.acknowledged, p.deletedCursor
 	unlock()
 	return func() {
 		p.stop()
 		p.applyChange(func() {
-			p.records, p.inbox, p.outbox, p.acknowledged = records.Copy(), slices.Clone(inbox), slices.Clone(outbox), acknowledged
+			p.records, p.inbox, p.outbox, p.acknowledged, p.deletedCursor = records.Copy(), slices.Clone(inbox), slices.Clone(outbox), acknowledged, deletedCursor
 		})
 		m.restart(p)
 	}
