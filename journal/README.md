@@ -232,6 +232,8 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Open bugs' causes, and leads that were not tried](open-leads.md)
 - [Three reproduction scripts that correct fixes outdated](replaced-scripts.md)
 - [Check of the fixes for disks, backups and replacements](check-of-disk-and-restore-fixes.md)
+- [Check of the fixes for videos and cameras](check-of-video-fixes.md)
+- [What the fixes of format 6 cost at the peak load](cost-of-the-bug-fixes.md)
 
 ## Bugs
 
@@ -564,3 +566,4 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [A video's picture that did not show the ground was scanned as if it did](bugs/bug-video-picture-without-ground.md)
 - [A stalled decoder stopped a camera's videos without a fault](bugs/bug-video-stalled-decoder.md)
 - [A zoom misplaced a person beyond the uncertainty](bugs/bug-video-zoom-before-its-report.md)
+- [The detection of impaired frames harmed two ordinary cases](bugs/bug-video-regressions.md)

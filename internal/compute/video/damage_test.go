@@ -169,7 +169,7 @@ func TestLogOfAStreamGivesItsTrackCount(t *testing.T) {
 frame:0    pts:40      pts_time:0.04
 `
 	samples := make(chan sample, 1)
-	require.Empty(t, readLog(strings.NewReader(log), samples))
+	require.Empty(t, readLog(strings.NewReader(log), samples, nil))
 	actual := <-samples
 	require.NotZero(t, actual.decodedAt)
 	require.Equal(t, sample{decodedAt: actual.decodedAt, timestamp: 40 * time.Millisecond, trackCount: 2}, actual)

@@ -37,6 +37,8 @@ var (
 	damageWarningPattern = regexp.MustCompile(`corrupt decoded frame|Error parsing NAL unit|undecodable NALU|` + rtpLossWarning)
 )
 
+var errSequenceRestart = errors.New("the stream's RTP sequence numbers have stepped back")
+
 // sample is a decoded frame.
 type sample struct {
 	picture   *image.YCbCr
@@ -109,7 +111,7 @@ func decodeSamples(ctx context.Context, source string, hasCounts bool, visit fun
 	announced, lastMessage := make(chan sample, 1024), ""
 	go func() {
 		defer close(announced)
-		lastMessage = readLog(log, announced)
+		lastMessage = readLog(log, announced, cancel)
 	}()
 	readErr := readPictures(bufio.NewReader(pictures), hasCounts, func(picture *image.YCbCr, isClipped bool) {
 		watchdog.Reset(streamTimeout)
@@ -142,7 +144,10 @@ func decodeSamples(ctx context.Context, source string, hasCounts bool, visit fun
 }
 
 // readLog sends a sample without a picture for each timestamp. It returns the first error message after the last one.
-func readLog(log io.Reader, announced chan<- sample) (message string) {
+// It calls cancel if ffmpeg discards a stream's packets, as it does for good after their sequence numbers have stepped back.
+func readLog(log io.Reader, announced chan<- sample, cancel func(error)) (message string) {
+	const maxDiscardedCount = 4 // without a frame between them
+	discardedCount := 0
 	formatCount, trackCount, isInputListed, isError := 0, 0, false, true
 	var isKey, isIntra, followsLoss, mayLackReference bool
 	for reader := bufio.NewReader(log); ; {
@@ -156,13 +161,18 @@ func readLog(log io.Reader, announced chan<- sample) (message string) {
 				timestamp: time.Duration(milliseconds) * time.Millisecond, decodedAt: time.Now(), followsError: message != "" || parseErr != nil,
 				followsLoss: followsLoss, isKey: isKey, isIntra: isIntra, mayLackReference: mayLackReference, isRescaled: formatCount > 1, trackCount: trackCount,
 			}
-			message, isKey, isIntra, followsLoss = "", false, false, false
+			message, isKey, isIntra, followsLoss, discardedCount = "", false, false, false, 0
 		} else if !strings.HasSuffix(line, "sampled=1\n") {
 			if level := levelPattern.FindStringSubmatch(line); level != nil { // another line continues the previous one
 				isError = level[1] != "warning" && level[1] != "info"
 			}
 			if frameType := frameTypePattern.FindStringSubmatch(line); frameType != nil {
 				isKey, isIntra = frameType[1] == "1", frameType[1] == "1" || frameType[2] == "I"
+			}
+			if strings.Contains(line, "RTP: dropping old packet") {
+				if discardedCount++; discardedCount > maxDiscardedCount {
+					cancel(errSequenceRestart)
+				}
 			}
 			followsLoss = followsLoss || strings.Contains(line, rtpLossWarning)
 			isInputListed = isInputListed || strings.Contains(line, "Stream mapping:")

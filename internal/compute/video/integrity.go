@@ -89,7 +89,10 @@ func (d *freezeDetector) addView(next view, means *thumbnail) {
 	switch {
 	case d.means == nil || d.reference.camera.Locate(0, 0) == nil || !d.hasSamePicture(next, means):
 		*d = freezeDetector{reference: next, means: means}
-	case !d.isFrozen && hasCameraMoved(d.reference.camera, next.camera, minFrozenShift):
+	// The position of a hovering camera drifts within its uncertainty, and may jump and return.
+	case next.camera.Locate(0, 0) != nil && !hasCameraMoved(d.reference.camera, next.camera, minFrozenShift, d.reference.camera.Locate(0, 0).UncertaintyM):
+		d.isFrozen = false
+	case !d.isFrozen && next.camera.Locate(0, 0) != nil:
 		d.isFrozen, d.frozenAt = true, next.offset
 	}
 }

@@ -12,7 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
+	"github.com/vuhara/swarmnet/internal/compute/thermal"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata/samplevideo"
 )
 
@@ -135,5 +137,24 @@ func TestH264StreamWithIntraRefreshStartsAtOnceAndRecoversFromALoss(t *testing.T
 		timestamp := time.Duration(index) * 100 * time.Millisecond
 		require.True(t, integrity.addSample(sample{timestamp: timestamp, followsLoss: index == 20}, timestamp))
 		require.Equal(t, index >= 20 && index < 130, integrity.isDamaged, "frame %d", index)
+	}
+}
+
+func TestPositionThatDriftsOrJumpsDoesNotFreezeAHoveringCamera(t *testing.T) {
+	var means thumbnail
+	for row := range thumbnailSide {
+		for column := range thumbnailSide {
+			means[row][column] = float64((row*row + 7*column*column) % 251)
+		}
+	}
+	var detector freezeDetector
+	for _, step := range []struct {
+		eastM    float64
+		isFrozen bool
+	}{{0, false}, {3, false}, {30, true}, {1, false}} {
+		camera := &thermal.Camera{Pose: &thermal.Pose{Pitch: -90}, HeightM: 15, FocalLength: 1.2}
+		camera.Latitude, camera.Longitude = samplevideo.Origin.Unproject(geo.Point{X: step.eastM})
+		detector.addView(view{texture: &means, camera: camera}, &means)
+		require.Equal(t, step.isFrozen, detector.isFrozen, "%v m east", step.eastM)
 	}
 }

@@ -147,9 +147,9 @@ func (v view) findShift(later view, limit, leastCorrelation float64) *geo.Point 
 	return shift
 }
 
-// hasCameraMoved reports whether the ground at the center or the lower edge of the view has moved by minShift.
+// hasCameraMoved reports whether the ground at the center or the lower edge of the view has moved by minShift and by minDistanceM.
 // Unlike the pictures, telemetry shows that over water, snow or rows of crops.
-func hasCameraMoved(from, to *thermal.Camera, minShift float64) bool {
+func hasCameraMoved(from, to *thermal.Camera, minShift, minDistanceM float64) bool {
 	const halfHeight = 0.4 // in frame widths
 	computeDistance := func(a, b *thermal.GroundPosition) float64 {
 		if a == nil || b == nil {
@@ -158,11 +158,11 @@ func hasCameraMoved(from, to *thermal.Camera, minShift float64) bool {
 		return geo.Origin{Latitude: a.Latitude, Longitude: a.Longitude}.Project(b.Latitude, b.Longitude).Length()
 	}
 	center, edge := from.Locate(0, 0), from.Locate(0, halfHeight)
-	return max(computeDistance(center, to.Locate(0, 0)), computeDistance(edge, to.Locate(0, halfHeight))) > 2*minShift*computeDistance(center, edge)
+	return max(computeDistance(center, to.Locate(0, 0)), computeDistance(edge, to.Locate(0, halfHeight))) > max(2*minShift*computeDistance(center, edge), minDistanceM)
 }
 
 // needsScan reports whether v differs enough from the latest selected view, which may be the zero value.
 func (v view) needsScan(selected view) bool {
 	return selected.detail == nil || (v.playTime-selected.playTime).Abs() >= maxFrameInterval ||
-		hasCameraMoved(selected.camera, v.camera, maxShift) || *selected.detail != *v.detail && selected.findShift(v, maxShift, minCorrelation) == nil
+		hasCameraMoved(selected.camera, v.camera, maxShift, 0) || *selected.detail != *v.detail && selected.findShift(v, maxShift, minCorrelation) == nil
 }
