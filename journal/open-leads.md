@@ -99,6 +99,14 @@ An audit of 843f9177 found these.
 | `.ci/run` | It accepts the status 1 of `bench` on Wi-Fi, and `--safety` drops the rules `lease-valid` and `P4-decision`. It runs 19 of 67 field trials, and the upgrade tests skip without Git history | Expired leases, and regressions in upgrades and stalls |
 | `test/known_issues/run` | It succeeds if a test passes, and takes any violation as the expected one. The link's seed 6084 passes | A new loss on a listed seed |
 
+## Tests that failed now and then
+
+| Test | Seen | Tried |
+|---|---|---|
+| "without coverage, refuses scans, retries each once, and shows who lacks a mayday" of `test/interop/scans.test.js` | Twice: another rescuer's page showed no "MAYDAY h6" for 60 s, although the mayday read "Delivered to all 23". **That may be a missed alarm** | 21 further runs of the file passed. In 8 more, the alerts of all 20 handhelds that were asked had the mayday. It was not run on 843f9177, and the cause is unknown |
+| `tak.TestEachAlertOfALostDiskCanBeCancelled` | Once, at a load of 130: a handheld with a replaced disk did not list its four maydays within 30 s | Over 170 further runs passed. A first comparison that fails or is incomplete is repeated only with the next round, after up to 30 s |
+| The field trial `power_cuts` | At a load over 100, jobs end as `executor_crashed`, on 843f9177 too | It is the known issue of four power losses |
+
 ## Documents
 
 The same audit found promises that were narrowed after failed runs: the repair within 5 s became a target, a mayday's immediate third copy gained an exception for bursts, and some repeats without a flag became limits.

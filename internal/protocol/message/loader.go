@@ -40,7 +40,7 @@ type carrier struct {
 	approach    float64       // the closest that it has planned to come to the recipient, in units of the radio's range
 	loadedAt    time.Duration // start of the latest loading
 	isCurrent   bool          // that loading found nothing missing, and no message has been added since
-	hasEverLeft bool
+	hasReturned bool
 	wasAway     bool                         // it may have receipts
 	isPostponed bool                         // a step of this drone has timed out since the loading's latest answer
 	remaining   []*task                      // that the loading has yet to announce, by getLoadingRank
@@ -103,8 +103,9 @@ func (l *loader) watchSilentDestinations() {
 		target.carriers = slices.DeleteFunc(target.carriers, func(c *carrier) bool { return l.Clock.Now()-c.loadedAt > ferriedCopyLifetime })
 		for _, c := range target.carriers {
 			if !l.topology.IsReachable(c.drone) {
-				c.wasAway, c.hasEverLeft = true, true
+				c.wasAway = true
 			} else if c.wasAway {
+				c.hasReturned = true
 				l.queueLoading(target, c)
 			}
 		}
@@ -138,7 +139,7 @@ func (l *loader) assignFerries(all []itinerary) {
 
 // selectLikelyDepartures omits the candidates that will probably stay, if a carrier has lately left and it or another has
 // confirmed all of t's messages. Most drones with a low risk of isolation stay, and each would get all those messages again.
-// Once any carrier has left, only those that have left before are loaded at the lowest risks.
+// Once a carrier has left and returned, only such shuttles are loaded at the lowest risks.
 func (t *destination) selectLikelyDepartures(candidates []itinerary) []itinerary {
 	const minRisk = 0.5
 	isRecent := func(c *carrier) bool { return t.Clock.Now()-c.loadedAt < maxMotionHorizon }
@@ -147,11 +148,11 @@ func (t *destination) selectLikelyDepartures(candidates []itinerary) []itinerary
 	if slices.ContainsFunc(t.carriers, hasLeft) && slices.ContainsFunc(t.carriers, hasAll) {
 		return slices.DeleteFunc(slices.Clone(candidates), func(candidate itinerary) bool { return candidate.excursion < minRisk })
 	}
-	if !slices.ContainsFunc(t.carriers, func(c *carrier) bool { return c.hasEverLeft }) {
+	if !slices.ContainsFunc(t.carriers, func(c *carrier) bool { return c.hasReturned }) {
 		return candidates
 	}
 	return slices.DeleteFunc(slices.Clone(candidates), func(candidate itinerary) bool {
-		return candidate.excursion < minRisk/2 && !slices.ContainsFunc(t.carriers, func(c *carrier) bool { return c.hasEverLeft && c.drone == candidate.drone })
+		return candidate.excursion < minRisk/2 && !slices.ContainsFunc(t.carriers, func(c *carrier) bool { return c.hasReturned && c.drone == candidate.drone })
 	})
 }
 
