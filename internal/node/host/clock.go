@@ -22,9 +22,12 @@ type Clock struct {
 	checkedAt         time.Time // of suspendedTime
 }
 
-func newClock() *Clock {
+func newClock() *Clock { return newClockWithReader(readSuspendedTime) }
+
+// newClockWithReader starts from the highest of several readings. A preempted one is too low, so the next would look like a suspend.
+func newClockWithReader(read func() time.Duration) *Clock {
 	start := time.Now()
-	return &Clock{start: start, current: start, driftOrigin: start, readSuspendedTime: readSuspendedTime, suspendedTime: readSuspendedTime()}
+	return &Clock{start: start, current: start, driftOrigin: start, readSuspendedTime: read, suspendedTime: max(read(), read(), read(), read())}
 }
 
 // Now implements mesh.Clock.

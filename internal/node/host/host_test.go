@@ -141,6 +141,18 @@ func TestClockSkew(t *testing.T) {
 	require.Equal(t, 3*time.Second-time.Hour, clock.WallTime().Sub(clock.start))
 }
 
+func TestPreemptedFirstReadingIsNoSuspend(t *testing.T) {
+	readingCount := 0
+	clock := newClockWithReader(func() time.Duration {
+		if readingCount++; readingCount == 1 {
+			return -5 * time.Millisecond
+		}
+		return 0
+	})
+	clock.advanceTime(clock.start.Add(time.Minute))
+	require.Equal(t, time.Minute, clock.Now())
+}
+
 func TestIncarnationsDiffer(t *testing.T) {
 	loop := NewLoop()
 	require.NotEqual(t, loop.NewEnvironment(mesh.DroneID(0), nil).Self, loop.NewEnvironment(mesh.DroneID(0), nil).Self)
