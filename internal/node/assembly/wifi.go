@@ -1,5 +1,7 @@
 package assembly
 
+import "github.com/vuhara/swarmnet/internal/net/radio"
+
 // WiFiTuning is the `tuning.wifi` key. It applies to the radios that a node configures itself.
 type WiFiTuning struct {
 	Handheld DeviceTuning `yaml:"handheld"`
@@ -9,6 +11,9 @@ type WiFiTuning struct {
 	// DisableOverhearing makes a drone forward every input in full, and spares it the packets for other drones. It is off because
 	// that doubles the bytes between drones. Turn it on to measure a swarm whose drivers cannot monitor (journal/overhearing.md).
 	DisableOverhearing bool `yaml:"disable_overhearing"`
+	// DisableContentionWindows leaves the driver's default windows on all radios. It is off because wider ones spare a large swarm many
+	// collisions. Turn it on to simulate Linux, which refuses them on 802.11s (journal/linux-limits.md).
+	DisableContentionWindows bool `yaml:"disable_contention_windows"`
 }
 
 // DeviceTuning overrides fields of radio.Settings. A zero field keeps its default.
@@ -24,3 +29,23 @@ type DeviceTuning struct {
 }
 
 const maxWindowSlots = 1023
+
+// defaultWindowDevice is a radio that keeps its driver's contention windows.
+type defaultWindowDevice struct{ radio.Device }
+
+// Configure implements radio.Device.
+func (d defaultWindowDevice) Configure(settings radio.Settings) error {
+	clear(settings.Windows[:])
+	return d.Device.Configure(settings)
+}
+
+// restrictDevices returns devices without the operations that t disables.
+func (t WiFiTuning) restrictDevices(devices []radio.Device) (restricted []radio.Device) {
+	if !t.DisableContentionWindows {
+		return devices
+	}
+	for _, device := range devices {
+		restricted = append(restricted, defaultWindowDevice{device})
+	}
+	return restricted
+}
