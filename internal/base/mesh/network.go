@@ -164,6 +164,10 @@ type Network interface {
 	// GetDroneLinks returns the working links to drones in ascending ID order. The slice is valid
 	// until the next Tick and must not be modified.
 	GetDroneLinks() []Link
+	// ListLinkedDrones returns the IDs of GetDroneLinks, and has its rules. It measures nothing, so it may be called in every tick.
+	ListLinkedDrones() []NodeID
+	// GetHeldDelay returns the package's GetHeldDelay of GetDroneLinks.
+	GetHeldDelay() time.Duration
 	// GetLink returns the working link to a drone or a handheld.
 	GetLink(neighbor NodeID) (Link, bool)
 	// MonitorNeighbor returns the failure detector's verdict on peer; an Incarnation of 0 matches any. If

@@ -8,6 +8,8 @@ import "iter"
 type Map[K comparable, V any] struct {
 	index      map[K]*entry[K, V]
 	head, tail *entry[K, V]
+	// length is len(index), which would read another cache line. Many maps are polled in every tick.
+	length int
 }
 
 type entry[K comparable, V any] struct {
@@ -18,7 +20,7 @@ type entry[K comparable, V any] struct {
 }
 
 // Len returns the number of entries.
-func (m *Map[K, V]) Len() int { return len(m.index) }
+func (m *Map[K, V]) Len() int { return m.length }
 
 // Get returns the value of key, or the zero value.
 func (m *Map[K, V]) Get(key K) (value V) {
@@ -46,7 +48,7 @@ func (m *Map[K, V]) Set(key K, value V) {
 	} else {
 		m.tail.next = added
 	}
-	m.tail, m.index[key] = added, added
+	m.tail, m.index[key], m.length = added, added, m.length+1
 }
 
 // Delete removes key if it is present.
@@ -56,7 +58,7 @@ func (m *Map[K, V]) Delete(key K) {
 		return
 	}
 	delete(m.index, key)
-	found.deleted = true
+	found.deleted, m.length = true, m.length-1
 	if found.previous == nil {
 		m.head = found.next
 	} else {

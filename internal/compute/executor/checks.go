@@ -3,7 +3,6 @@ package executor
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/version"
 	"github.com/vuhara/swarmnet/internal/compute/person"
+	"github.com/vuhara/swarmnet/internal/compute/rowstream"
 	"github.com/vuhara/swarmnet/internal/compute/workmodel"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 )
@@ -73,15 +73,7 @@ func (s *checkedScanner) getOutput(ctx context.Context) ([]byte, error) {
 
 // updatePixelChecksum adds pixels, in little-endian order, to a CRC-32.
 func updatePixelChecksum(checksum uint32, pixels []uint16) uint32 {
-	encoded := make([]byte, 2048)
-	for chunk := range slices.Chunk(pixels, len(encoded)/2) {
-		chunkBytes := encoded[:2*len(chunk)]
-		for index, pixel := range chunk {
-			binary.LittleEndian.PutUint16(chunkBytes[2*index:], pixel)
-		}
-		checksum = crc32.Update(checksum, crc32.IEEETable, chunkBytes)
-	}
-	return checksum
+	return crc32.Update(checksum, crc32.IEEETable, rowstream.GetSampleBytes(pixels))
 }
 
 // checkErrors lists the errors that the scan process returns by index, before the output. Its other errors are only

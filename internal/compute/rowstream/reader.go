@@ -87,20 +87,3 @@ func WidenSamples(samples []uint16, levels []byte) {
 		samples[index] = uint16(level) * 257
 	}
 }
-
-// ReadSamples fills samples from the first 2*len(samples) bytes of data.
-func ReadSamples(samples []uint16, data []byte, order binary.ByteOrder) {
-	if order == binary.BigEndian {
-		for index := range samples {
-			samples[index] = binary.BigEndian.Uint16(data[2*index:])
-		}
-		return
-	}
-	for ; len(samples) >= 4 && len(data) >= 8; samples, data = samples[4:], data[8:] {
-		word := binary.LittleEndian.Uint64(data)
-		samples[0], samples[1], samples[2], samples[3] = uint16(word), uint16(word>>16), uint16(word>>32), uint16(word>>48)
-	}
-	for index := range samples {
-		samples[index] = binary.LittleEndian.Uint16(data[2*index:])
-	}
-}

@@ -131,7 +131,7 @@ func (r *Replica) scheduleRounds() {
 	p, now, contacts := &r.repair, r.getNow(), r.config.GetRoster()
 	hadLink, previous := p.hasLink, p.membership
 	// A handover loses no message, so it needs no comparison.
-	if p.hasLink = len(r.config.Network.GetDroneLinks()) > 0 || hadLink && r.config.Network.IsHandingOver(); !p.hasLink {
+	if p.hasLink = len(r.config.Network.ListLinkedDrones()) > 0 || hadLink && r.config.Network.IsHandingOver(); !p.hasLink {
 		r.scheduleNearby()
 		return
 	}

@@ -34,6 +34,7 @@ type Network interface {
 	Handle(protocol mesh.Protocol, handler mesh.Handler)
 	Send(destination mesh.NodeID, protocol mesh.Protocol, class mesh.Class, payload []byte) bool
 	GetDroneLinks() []mesh.Link
+	ListLinkedDrones() []mesh.NodeID
 	IsHandingOver() bool
 	IsInBroadcastBurst() bool
 	GetChannel(neighbor mesh.NodeID) mesh.Channel

@@ -37,6 +37,7 @@ func (n *Neighbor) selectTransport() {
 	}
 	n.isShared, n.transport = isShared, pacedTransport{n}
 	if isShared {
+		n.local.hasHadSharedLink = true
 		n.transport = newBurstTransport(n)
 	}
 }
@@ -55,3 +56,6 @@ func (n *Neighbor) transmitDuePackets() time.Duration {
 	}
 	return min(dueTime, n.transport.transmitPackets())
 }
+
+// HasHadSharedLink reports whether any link has been on a shared channel. Until then, each mesh.Link.Hold is 0.
+func (l *Layer) HasHadSharedLink() bool { return l.hasHadSharedLink }

@@ -61,6 +61,7 @@ type directory struct {
 	registrar registrar
 	lookups   lookups
 	outboxes  ordered.Map[mesh.NodeID, *outbox] // by drone
+	serveTime time.Duration                     // before which serveOutboxes has nothing to do
 }
 
 // start initializes d and registers its handler.

@@ -61,7 +61,8 @@ type neighborTable struct {
 	meshPredictor, accessPredictor *predict.Predictor // a handheld has no meshPredictor
 	// linkedDrones holds all links to drones, and drones the selected ones, in ascending ID order. They differ only if isShared.
 	linkedDrones, drones []*neighbor
-	isShared             bool // this is a drone, and its mesh channel is shared
+	isShared             bool          // this is a drone, and its mesh channel is shared
+	droneIDs             []mesh.NodeID // of drones
 
 	// droneLinks describes drones as of droneLinksTime. It is empty after a change.
 	droneLinks     []mesh.Link
@@ -115,7 +116,10 @@ func (t *neighborTable) setSelected(n *neighbor, isSelected bool) {
 	} else {
 		t.drones = deleteNeighbor(t.drones, n)
 	}
-	n.isSelected, t.droneLinks = isSelected, t.droneLinks[:0]
+	n.isSelected, t.droneLinks, t.droneIDs = isSelected, t.droneLinks[:0], make([]mesh.NodeID, len(t.drones))
+	for index, drone := range t.drones {
+		t.droneIDs[index] = drone.id
+	}
 }
 
 func insertNeighbor(sorted []*neighbor, n *neighbor) []*neighbor {

@@ -52,6 +52,7 @@ func (d *directory) scheduleOutbox(drone mesh.NodeID, isUrgent bool, now time.Du
 	if o.dueTime = min(o.dueTime, now+maxRecordDelay); isUrgent {
 		o.dueTime = now
 	}
+	d.serveTime = min(d.serveTime, now)
 	return o
 }
 
@@ -63,13 +64,22 @@ func (d *directory) getBudgetBytes(interval time.Duration) int {
 
 // serveOutboxes runs in each tick, after the updates, whose frames the records share.
 func (d *directory) serveOutboxes(now time.Duration) {
+	if now < d.serveTime {
+		return
+	}
+	d.serveTime = mesh.Never
 	for drone, o := range d.outboxes.All() {
 		age := now - o.sendTime
 		if o.countRecords() == 0 {
 			if o.dueTime = mesh.Never; age >= maxRecordDelay {
 				d.outboxes.Delete(drone)
+			} else {
+				d.serveTime = min(d.serveTime, o.sendTime+maxRecordDelay)
 			}
 			continue
+		}
+		if d.serveTime = min(d.serveTime, o.dueTime); d.neighbors.isShared { // any tick may have a frame to share
+			d.serveTime = now
 		}
 		switch n := d.neighbors.getNeighbor(drone); {
 		case n != nil && n.isSelected:

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"slices"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
@@ -61,18 +62,16 @@ func newRelayClient(router *Router, role *handheldRole, network *direct.Network)
 
 // GetDrone implements direct.Host.
 func (c *relayClient) GetDrone() mesh.NodeID {
-	drones := c.router.drones
+	drones := c.router.droneIDs
 	if len(drones) == 0 {
 		return 0
 	}
 	for _, ranked := range c.role.ranking {
-		for _, n := range drones {
-			if n.id == ranked.id {
-				return n.id
-			}
+		if slices.Contains(drones, ranked.id) {
+			return ranked.id
 		}
 	}
-	return drones[0].id
+	return drones[0]
 }
 
 // ProbeDrones implements direct.Host.

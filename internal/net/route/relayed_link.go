@@ -73,6 +73,22 @@ func (r *Router) GetDroneLinks() []mesh.Link {
 	return r.neighborTable.GetDroneLinks()
 }
 
+// ListLinkedDrones implements mesh.Network.
+func (r *Router) ListLinkedDrones() []mesh.NodeID {
+	if c := r.relayClient; len(r.droneIDs) == 0 && c != nil && c.isLinkedTo(c.drone.Peer.ID) {
+		return []mesh.NodeID{c.drone.Peer.ID}
+	}
+	return r.droneIDs
+}
+
+// GetHeldDelay implements mesh.Network.
+func (r *Router) GetHeldDelay() time.Duration {
+	if r.drone != nil && !r.layer.HasHadSharedLink() {
+		return 0
+	}
+	return mesh.GetHeldDelay(r.GetDroneLinks())
+}
+
 // GetLink implements mesh.Network.
 func (r *Router) GetLink(id mesh.NodeID) (mesh.Link, bool) {
 	if relayed, isUp := r.relayServer.describeLink(id, r.environment.Clock.Now()); isUp {

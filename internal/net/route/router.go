@@ -133,7 +133,7 @@ func (r *Router) IsReady() bool {
 		return false
 	}
 	if len(r.drones) == 0 {
-		return now-r.startTime >= isolationTimeout || len(r.GetDroneLinks()) > 0
+		return now-r.startTime >= isolationTimeout || len(r.ListLinkedDrones()) > 0
 	}
 	// On a shared channel the first link takes longer than settlingTime, so a table that has never grown is not complete.
 	return r.drone == nil || r.drone.hasAllRoutes(now) && (!r.isShared || r.drone.routeGrowth.count > 1)
@@ -143,7 +143,7 @@ func (r *Router) IsReady() bool {
 // without a usable record starts a lookup. A handheld knows only whether it has a link.
 func (r *Router) IsReachable(id mesh.NodeID) bool {
 	if r.drone == nil {
-		return len(r.GetDroneLinks()) > 0
+		return len(r.ListLinkedDrones()) > 0
 	}
 	if r.getNeighbor(id) != nil || r.drone.routes.isReachable(id) {
 		return true

@@ -106,5 +106,5 @@ func (l *Log) escalateIfLate(drone mesh.NodeID, entries []*entry) {
 
 // getHopDelay returns the wait for a batch on this drone's links to drones, or 0 if they are not contended.
 func (l *Log) getHopDelay() time.Duration {
-	return min(mesh.GetHeldDelay(l.network.GetDroneLinks()), 2*maxFloodHopDelay)
+	return min(l.network.GetHeldDelay(), 2*maxFloodHopDelay)
 }

@@ -134,7 +134,7 @@ func (p *port) answerRequest(requester mesh.NodeID, id ID, isOpened bool, cipher
 
 // getPathDelay returns what the links' batches add to the round trip of a long path. It is 0 unless the channel is contended.
 func (p *port) getPathDelay() time.Duration {
-	delay := mesh.LongPathDelayCount * mesh.GetHeldDelay(p.network.GetDroneLinks())
+	delay := mesh.LongPathDelayCount * p.network.GetHeldDelay()
 	if delay > 0 && p.getMeasuredDelay != nil {
 		delay = max(delay, p.getMeasuredDelay())
 	}

@@ -109,9 +109,9 @@ func (e *Endpoint) Tick() {
 		return
 	}
 	e.passTime = now + passInterval
-	links, peers := e.Network.GetDroneLinks(), e.Network.ListDirectPeers()
+	peers := e.Network.ListDirectPeers()
 	carriers := peers
-	if len(links) > 0 {
+	if len(e.Network.ListLinkedDrones()) > 0 {
 		carriers = nil
 	}
 	var unstored []ID
@@ -123,7 +123,7 @@ func (e *Endpoint) Tick() {
 		return
 	}
 	e.rankedPeers = e.rankPeers(peers, now)
-	e.selectDrone(links)
+	e.selectDrone(e.Network.GetDroneLinks())
 	e.reopenParcels(now)
 	e.passOnCarriedParcels(true, peers, now)
 	if len(carriers) > 0 {

@@ -203,7 +203,7 @@ func (t *copyTable) pingIfDue(p *peer, now time.Duration) {
 
 // getHeldDelay returns the delay of one hop on a contended mesh, and otherwise 0.
 func (t *copyTable) getHeldDelay() time.Duration {
-	return min(mesh.GetHeldDelay(t.config.Network.GetDroneLinks()), maxHeldDelay)
+	return min(t.config.Network.GetHeldDelay(), maxHeldDelay)
 }
 
 // getPathDelay bounds the round trip to the drone id on a contended mesh, and is otherwise 0.

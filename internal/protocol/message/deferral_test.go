@@ -19,6 +19,12 @@ type advertisingNetwork struct {
 	flags *byte
 }
 
+func (n advertisingNetwork) GetLink(id mesh.NodeID) (mesh.Link, bool) {
+	link, isLinked := n.Network.GetLink(id)
+	link.Status, link.ReachableDroneCount = []byte{*n.flags}, advertisedDroneCount
+	return link, isLinked
+}
+
 func (n advertisingNetwork) GetDroneLinks() []mesh.Link {
 	links := slices.Clone(n.Network.GetDroneLinks())
 	for index := range links {

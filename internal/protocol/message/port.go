@@ -108,13 +108,15 @@ func (p *port) isCongestionReviewDue() bool {
 func (p *port) adoptCongestion() {
 	if p.isCongestionReviewDue() && !p.network.IsHandingOver() {
 		p.Deferral = 0
-		if links := p.network.GetDroneLinks(); len(links) > 0 && links[0].HasStatusFlag(mesh.StatusIsCongested) {
-			p.Deferral = mesh.GetDeferral(links[0].ReachableDroneCount)
+		if drones := p.network.ListLinkedDrones(); len(drones) > 0 {
+			if link, _ := p.network.GetLink(drones[0]); link.HasStatusFlag(mesh.StatusIsCongested) {
+				p.Deferral = mesh.GetDeferral(link.ReachableDroneCount)
+			}
 		}
 	}
 }
 
-func (p *port) hasCoverage() bool { return len(p.network.GetDroneLinks()) > 0 }
+func (p *port) hasCoverage() bool { return len(p.network.ListLinkedDrones()) > 0 }
 
 // pollRevocations reports whether a device has been revoked since the last call.
 func (p *port) pollRevocations() bool {

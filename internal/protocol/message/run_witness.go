@@ -44,10 +44,11 @@ func (a *runAnnouncer) announceRun() {
 			}
 		}, store.Operation{Key: runSyncKey, Value: beginRecord(), UseReserve: true, SyncNow: true})
 	case len(a.witnesses) < maxWitnessCount && run != mesh.Run{}:
-		for _, link := range a.network.GetDroneLinks() {
-			if len(a.witnesses) < maxWitnessCount && !slices.Contains(a.witnesses, link.Peer.ID) {
-				a.witnesses, a.answeredAt = append(a.witnesses, link.Peer.ID), min(a.answeredAt, a.Clock.Now()+link.Timeout)
-				a.sendDatagram(link.Peer.ID, false, a.beginDatagram(kindRun).Run(run))
+		for _, drone := range a.network.ListLinkedDrones() {
+			if len(a.witnesses) < maxWitnessCount && !slices.Contains(a.witnesses, drone) {
+				link, _ := a.network.GetLink(drone)
+				a.witnesses, a.answeredAt = append(a.witnesses, drone), min(a.answeredAt, a.Clock.Now()+link.Timeout)
+				a.sendDatagram(drone, false, a.beginDatagram(kindRun).Run(run))
 			}
 		}
 	}

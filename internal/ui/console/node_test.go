@@ -101,6 +101,13 @@ func (r *process) Send(destination mesh.NodeID, _ mesh.Protocol, _ mesh.Class, p
 	return r.p.network != nil && len(payload) <= mesh.MaxPayloadBytes && r.p.network.sendDatagram(r.environment.Self, destination, slices.Clone(payload))
 }
 
+func (r *process) ListLinkedDrones() (drones []mesh.NodeID) {
+	for _, link := range r.GetDroneLinks() {
+		drones = append(drones, link.Peer.ID)
+	}
+	return drones
+}
+
 func (r *process) GetDroneLinks() []mesh.Link {
 	if r.p.network == nil || !r.p.network.hasLink(r.id) {
 		return nil

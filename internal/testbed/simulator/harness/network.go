@@ -110,6 +110,15 @@ func (n *network) GetDroneLinks() (links []mesh.Link) {
 	return links
 }
 
+func (n *network) ListLinkedDrones() (drones []mesh.NodeID) {
+	for _, link := range n.GetDroneLinks() {
+		drones = append(drones, link.Peer.ID)
+	}
+	return drones
+}
+
+func (n *network) GetHeldDelay() time.Duration { return mesh.GetHeldDelay(n.GetDroneLinks()) }
+
 func (n *network) GetLink(neighbor mesh.NodeID) (mesh.Link, bool) {
 	world := n.node.world
 	index, exists := world.findNode(neighbor)
