@@ -569,3 +569,4 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [A zoom misplaced a person beyond the uncertainty](bugs/bug-video-zoom-before-its-report.md)
 - [The detection of impaired frames harmed two ordinary cases](bugs/bug-video-regressions.md)
 - [A preemption at the start looked like a suspend](bugs/bug-false-suspend-at-start.md)
+- [Two tests failed now and then, and the product was right](bugs/bug-new-tests-that-raced.md)

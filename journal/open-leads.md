@@ -103,7 +103,6 @@ An audit of 843f9177 found these.
 
 | Test | Seen | Tried |
 |---|---|---|
-| "without coverage, refuses scans, retries each once, and shows who lacks a mayday" of `test/interop/scans.test.js` | Twice: another rescuer's page showed no "MAYDAY h6" for 60 s, although the mayday read "Delivered to all 23". **That may be a missed alarm** | 45 further runs of the file passed. In 8 more, the alerts of all 20 handhelds that were asked had the mayday. It was not run on 843f9177, and the cause is unknown |
 | `tak.TestEachAlertOfALostDiskCanBeCancelled` | Once, at a load of 130: a handheld with a replaced disk did not list its four maydays within 30 s | Over 170 further runs passed. A first comparison that fails or is incomplete is repeated only with the next round, after up to 30 s |
 | The field trial `power_cuts` | At a load over 100, jobs end as `executor_crashed`, on 843f9177 too | It is the known issue of four power losses |
 

@@ -123,9 +123,11 @@ func (r swarmnetRunner) listTestbedProcesses() (ids []string) {
 }
 
 func TestJobSurvivesTheKillOfItsLeaseHolder(t *testing.T) {
-	// An execution takes a second, so the kill finds the job unfinished.
-	runner := newSwarmnetRunner(t, "events: [{at_s: 2.5, kind: kill, drone: {holding_jobs: 1}}]")
-	runner.runSuccessfully("bench", "scenario.yaml", "--out", "out", "--set", "drones[0].compute_factor=0.05", "--job-rate", "2")
+	// The jobs arrive by 2.1 s, so each is accepted or refused before the kill at 4.5 s. A scan takes 6 s on two
+	// drones, so none has ended. The holder's state therefore does not change while the launcher selects and kills it.
+	runner := newSwarmnetRunner(t, "events: [{at_s: 4.5, kind: kill, drone: {holding_jobs: 1}}]")
+	runner.runSuccessfully("bench", "scenario.yaml", "--out", "out",
+		"--set", "jobs={deadline_s: 60, work_ms: 12000, size_kb: [{value: 100}], phases: [{from_s: 0, to_s: 2.1, per_s: 3}]}")
 	result := runner.readReport("out")
 	assert.Equal(t, map[string]int{"kill": 1}, result.Faults)
 	assert.Positive(t, result.Jobs.Affected)

@@ -102,6 +102,9 @@ test("names unknown and inconclusive outcomes, a recovering handheld and a revok
   for (const text of ["Not scanned: not a thermal image", "Inconclusive"]) await expectText(page, text);
   await sendMayday(page, "");
   await expectText(page, "It reaches nobody: this handheld is revoked");
+  // Only the page takes h9 for revoked. While its mayday is open, it can take the banner of a later test's more distant one.
+  await swarm.awaitIncident("kind=mayday");
+  await swarm.closeIncidents();
 });
 
 test("gives every image of a batch of 60 one outcome across a reload, with a summary, a filter and pages", async () => {
