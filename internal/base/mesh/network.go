@@ -161,6 +161,9 @@ type Network interface {
 	// HasUnacknowledged reports whether destination as a neighbor, or the next hop toward it, has yet to
 	// acknowledge a datagram of class that was sent at the Clock time sentBy or earlier.
 	HasUnacknowledged(destination NodeID, class Class, sentBy time.Duration) bool
+	// CancelDatagrams ends the transmissions and retransmissions of the datagrams of protocol and class to neighbor whose payload
+	// matches. Those that the radio or a relay already has may still arrive. It must not be called from a Handler.
+	CancelDatagrams(neighbor NodeID, protocol Protocol, class Class, matches func(payload []byte) bool)
 	// GetDroneLinks returns the working links to drones in ascending ID order. The slice is valid
 	// until the next Tick and must not be modified.
 	GetDroneLinks() []Link

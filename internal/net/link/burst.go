@@ -335,6 +335,7 @@ func (b *burstTransport) sendBulk() time.Duration {
 func (b *burstTransport) sendOnLane(content *segment, selected lane, ackDelay time.Duration) {
 	s, now := &b.session.sender, b.local.now
 	s.lostCount--
+	content.removeWithdrawnFrames()
 	content.isLost, content.lane, content.ackDelay = false, selected, ackDelay
 	content.sentTime, content.departureTime, content.packetNumber = now, now, b.session.packetNumber+1
 	if selected.isBulk() && s.lanes[selected].segmentCount == 0 {

@@ -34,7 +34,7 @@ type datagram struct {
 	isBeacon       bool
 	isRedundant    bool   // from SendRedundantly
 	isOverhearable bool   // from SendOverhearable
-	isRerouted     bool   // by Handler.HandleStalled, so the link sends it no more
+	isWithdrawn    bool   // by Handler.HandleStalled or CancelDatagrams, so the link sends it no more
 	isCollected    bool   // by collectDatagrams
 	id             uint32 // of a fragmented datagram
 	sentBytes      int
@@ -113,7 +113,7 @@ func (n *Neighbor) HasUnacknowledged(class mesh.Class, queuedBy time.Duration) b
 	if n.session != nil {
 		for _, sent := range n.session.sender.window {
 			for _, f := range sent.frames {
-				if getQueueClass(f.datagram.class) == class && !f.datagram.isRerouted { // the oldest, because each class is transmitted in order
+				if getQueueClass(f.datagram.class) == class && !f.datagram.isWithdrawn { // the oldest, because each class is transmitted in order
 					return f.datagram.queueTime <= queuedBy
 				}
 			}
@@ -141,17 +141,17 @@ func (n *Neighbor) offerDatagrams() {
 		}
 	}
 	for _, d := range datagrams {
-		d.isRerouted = d.isRerouted || !d.isBeacon && (d.class == mesh.ClassUrgent || !n.radio.isCollapsed()) && n.local.handler.HandleStalled(n, d.class, d.data)
+		d.isWithdrawn = d.isWithdrawn || !d.isBeacon && (d.class == mesh.ClassUrgent || !n.radio.isCollapsed()) && n.local.handler.HandleStalled(n, d.class, d.data)
 	}
 	for class := range n.queues {
-		n.queues[class].removeRerouted()
+		n.queues[class].removeWithdrawn()
 	}
 }
 
-func (q *queue) removeRerouted() {
+func (q *queue) removeWithdrawn() {
 	next := &q.head
 	for q.tail = nil; *next != nil; {
-		if d := *next; d.isRerouted {
+		if d := *next; d.isWithdrawn {
 			*next, q.length, q.backlogBytes = d.next, q.length-1, q.backlogBytes-(len(d.data)-d.sentBytes)
 		} else {
 			q.tail, next = d, &d.next
@@ -163,7 +163,7 @@ func (q *queue) removeRerouted() {
 func (n *Neighbor) collectDatagrams() []*datagram {
 	var datagrams []*datagram
 	collect := func(d *datagram) {
-		if !d.isCollected && !d.isRerouted {
+		if !d.isCollected && !d.isWithdrawn {
 			d.isCollected = true
 			datagrams = append(datagrams, d)
 		}

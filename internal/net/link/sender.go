@@ -52,7 +52,7 @@ func (s *segment) appendTo(packet []byte) []byte {
 	packet = binary.LittleEndian.AppendUint16(append(packet, encodeAckDelay(s.ackDelay)), s.sequence)
 	for _, f := range s.frames {
 		d := f.datagram
-		if d.isRerouted {
+		if d.isWithdrawn {
 			continue
 		}
 		header := uint16(f.length) | uint16(d.class)<<frameClassShift

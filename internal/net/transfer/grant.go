@@ -126,8 +126,8 @@ func (m *Manager) grantUploads(now time.Duration) {
 	}
 }
 
-// hasStaleCopy reports whether a link to a drone answers, but has not carried its bulk data for maxCopyWait. A closed stream
-// cannot take that data back, so further uploads would keep the mesh congested with the copies of refused jobs.
+// hasStaleCopy reports whether a link to a drone answers, but has not carried its bulk data for maxCopyWait. The copies of
+// further uploads would wait behind it, and keep the mesh congested.
 func (m *Manager) hasStaleCopy(now time.Duration) bool {
 	return slices.ContainsFunc(m.network.GetDroneLinks(), func(link mesh.Link) bool {
 		return !link.IsSuspect && m.network.HasUnacknowledged(link.Peer.ID, mesh.ClassBulk, now-maxCopyWait)

@@ -78,7 +78,12 @@ func (m *Manager) Tick() {
 		return
 	}
 	now := m.environment.Clock.Now()
-	m.outgoing = slices.DeleteFunc(m.outgoing, func(o *Outgoing) bool { return o.isClosed })
+	m.outgoing = slices.DeleteFunc(m.outgoing, func(o *Outgoing) bool {
+		if o.isClosed && !o.isDelivered {
+			m.cancelChunks(o)
+		}
+		return o.isClosed
+	})
 	m.incoming = slices.DeleteFunc(m.incoming, func(i *Incoming) bool { return i.isClosed })
 	m.limitRates()
 	overtakenBefore := -mesh.Never

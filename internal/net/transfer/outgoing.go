@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -81,11 +82,21 @@ func (m *Manager) SendAgain(first *Outgoing, destination mesh.NodeID) *Outgoing 
 	return second
 }
 
-// Close abandons the stream. It may be called on nil and more than once.
+// Close abandons the stream, and the next Tick cancels its chunks on the link. It may be called on nil and more than once.
 func (o *Outgoing) Close() {
 	if o != nil {
 		o.isClosed = true
 	}
+}
+
+// cancelChunks takes the chunks and the parity of the closed stream o back from the link, which would otherwise repeat them
+// until they arrive.
+func (m *Manager) cancelChunks(o *Outgoing) {
+	encodedID := m.beginMessage(typeChunk, o.ID)[1:]
+	m.network.CancelDatagrams(o.destination, mesh.ProtocolTransfer, o.Class, func(payload []byte) bool {
+		isChunk := len(payload) > 0 && (payload[0] == typeChunk || payload[0] == typeSealedChunk || payload[0] == typeParity)
+		return isChunk && bytes.HasPrefix(payload[1:], encodedID)
+	})
 }
 
 // IsDelivered reports whether the receiver has confirmed every chunk.

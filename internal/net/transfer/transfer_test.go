@@ -80,6 +80,8 @@ func (n *testNode) HasUnacknowledged(destination mesh.NodeID, class mesh.Class, 
 	return n.GetBacklog(destination, class) > 0
 }
 
+func (*testNode) CancelDatagrams(mesh.NodeID, mesh.Protocol, mesh.Class, func([]byte) bool) {}
+
 func (n *testNode) GetBacklog(destination mesh.NodeID, _ mesh.Class) int {
 	return int(max(0, n.backlogEnds[destination]-n.world.now).Seconds() * n.world.link.GrantedBytesPerSecond)
 }

@@ -98,6 +98,8 @@ func (n *network) GetBacklog(mesh.NodeID, mesh.Class) int { return 0 }
 
 func (n *network) HasUnacknowledged(mesh.NodeID, mesh.Class, time.Duration) bool { return false }
 
+func (*network) CancelDatagrams(mesh.NodeID, mesh.Protocol, mesh.Class, func([]byte) bool) {}
+
 func (n *network) GetDroneLinks() (links []mesh.Link) {
 	for _, peer := range n.node.world.nodes {
 		if !peer.getID().IsDrone() {
