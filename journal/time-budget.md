@@ -98,6 +98,33 @@ Seed 11001, the whole load for 30 s. The emulator lagged by 44 ms at p99.
 
 The table hardly differs from the one before. The changes since then bought stability, urgent latency and Europe's capacity, and almost no capacity on the wide channels.
 
+## At a851817e: before the work on overload
+
+Simulated, seed 12001, 30 s. The simulator [predicts the real processes](wifi-on-many-machines.md) within a few percent.
+
+| | Two thirds of the load | The whole load |
+|---|---|---|
+| Jobs on time | 99.97% | 98.6% |
+| Latency p50, p99; against the limit on one drone | 299, 829; 1.3 and 3.6 times | 384, none: 1.4% were refused |
+| Ended p50 / p90 / p99 / last: prepared and granted | 48 / 108 / 297 / 1,032 | 52 / 220 / 822 / 1,308 |
+| Uploaded | 110 / 232 / 513 / 1,334 | 130 / 395 / 1,107 / 1,537 |
+| Scanned | 291 / 477 / 780 / 1,502 | 349 / 675 / 1,298 / 1,905 |
+| And on two drones | 292 / 485 / 793 / 1,502 | 365 / 719 / 1,376 / 1,905 |
+| Result synced at the handheld | 299 / 500 / 828 / 1,512 | 381 / 745 / 1,400 / 1,913 |
+| The drones' mean latency: half of them, 90%, the last | 339, 390, 532 | 422, 571, 986 |
+| The fastest 90% of the jobs: preparing and waiting for a grant | 57 (18%) | 78 (20%) |
+| Sending | 70 (22%) | 97 (24%) |
+| Waiting for a processor | 26 (8%) | 56 (14%) |
+| Computing | 161 (50%) | 161 (41%) |
+| On the handheld's disk | 5 (2%) | 5 (1%) |
+| A drone scans, with verification | 54% | 77% |
+| Its mesh radio sends; senses a carrier | 0.7%; 45% | 1.1%; 53% |
+| Its third radio | 1.4%; 36% | 2.7%; 47% |
+| Why the last were last | 2 refused. Of the slowest 60 others, 24 waited for a processor, 13 for the upload and 11 for a grant | 68 refused as overloaded and 56 for a slow upload. Of the slowest 89 others, 50 waited for a grant |
+| Messages | All delivered; p99 2.4 s | All delivered; p99 35 s |
+
+The machines still wait for each other, so the work went into coordination: grants, paths, the messages' window, and frames that carry no payload.
+
 ## What stands in the way
 
 The typical job is within twice its limit. The p99 and the rate are not, and both for one reason: **the two wide channels carry about 210 Mbit/s, and the whole load needs about 235** ([measured here](scheduled-airtime.md)).
