@@ -63,20 +63,35 @@ func IsVideo(source string) bool {
 	return IsStream(source) || slices.Contains(FileExtensions, strings.ToLower(filepath.Ext(source)))
 }
 
-// pathSecret matches a password in a URL's path, as in /user=admin&password=SECRET&channel=1 or /user=admin_password=SECRET_channel=1.
-var pathSecret = regexp.MustCompile(`(?i)((?:pass(?:word|wd|code)?|pwd?|loginpas|secret|token|key|auth)(?:=|%3D|:)).*?(&|_channel=|$)`)
+var (
+	// secretName matches the start of a password in a URL's path, as in /user=admin&password=SECRET&channel=1 or /user=admin_password=SECRET_channel=1.
+	secretName = regexp.MustCompile(`(?i)(?:pass(?:word|wd|code)?|pwd?|loginpas|secret|token|key|auth)(?:=|%3D|:)`)
+	// channelParameter matches what tells the streams of one recorder apart.
+	channelParameter = regexp.MustCompile(`(?i)[&_;](?:channel|stream|subtype)=\d{1,3}(?:\.sdp)?`)
+)
 
-// RedactSource removes the user information, the query and a named password from a stream's URL. It returns a path unchanged.
+// RedactSource removes the user information, the query and a named password from a stream's URL. A password can contain any
+// separator, so only the matches of channelParameter remain after its name. RedactSource returns a path unchanged.
 func RedactSource(source string) string {
 	scheme := streamScheme.FindString(source)
 	if scheme == "" {
 		return source
 	}
 	parsed, err := url.Parse(source)
-	if err != nil {
+	if err != nil || hasTruncatedUserInformation(source[len(scheme):]) {
 		return scheme
 	}
-	return scheme + parsed.Host + pathSecret.ReplaceAllString(parsed.EscapedPath(), "${1}xxxxx$2")
+	path := parsed.EscapedPath()
+	if match := secretName.FindStringIndex(path); match != nil {
+		path = path[:match[1]] + "xxxxx" + strings.Join(channelParameter.FindAllString(path[match[1]:], -1), "")
+	}
+	return scheme + parsed.Host + path
+}
+
+// hasTruncatedUserInformation reports whether the authority of address may end within a password, as in admin:12/34@camera.
+func hasTruncatedUserInformation(address string) bool {
+	end := strings.IndexAny(address, "/?#")
+	return end >= 0 && strings.Contains(address[:end], ":") && strings.Contains(secretName.Split(address[end:], 2)[0], "@")
 }
 
 // ValidateStream checks the URL of a stream. Its error does not repeat the URL.

@@ -1,6 +1,7 @@
 package video
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,5 +15,19 @@ func TestRedactionRemovesAPasswordFromThePath(t *testing.T) {
 		"/overpass/1":      "/overpass/1",
 	} {
 		require.Equal(t, "rtsp://camera"+expected, RedactSource("rtsp://camera"+path))
+	}
+}
+
+func TestRedactionRemovesAPasswordWithAnySeparator(t *testing.T) {
+	for separator := byte('!'); separator <= '~'; separator++ {
+		for _, format := range []string{
+			"rtsp://camera/user=admin&password=%s", "rtsp://camera:554/user=admin&password=%s&channel=1&stream=0.sdp",
+			"rtsp://camera/user=admin_password=%s_channel=1", "rtsp://admin:%s@camera/live", "http://camera/live?pwd=%s",
+		} {
+			for _, suffix := range []string{"8642", "x=8642", "x/8642"} {
+				source := fmt.Sprintf(format, "9753"+string(separator)+suffix)
+				require.NotRegexp(t, "9753|8642", RedactSource(source), source)
+			}
+		}
 	}
 }
