@@ -12,6 +12,20 @@ An independent test of scans found that a boat counter's `{"detections": []}` re
 Doubting only the results that no partner has repeated needs a packet for each repeat, or for each dropped one, on channels that are full exactly then. The sweep costs nothing until a drone
 is faulty, and then also doubts results that were checked.
 
+## A file without a height
+
+Only the text output and the page's card said that the resolution was unknown. The API, CSV, GeoJSON, a video's card and the example client gave an unqualified "nobody".
+The result itself now has that warning, which the released documents tell every client to display, as for a `weak` view. It adds 88 bytes to such a result.
+`TestNobodyAtAnUnknownResolutionHasAWarning` shows it, and the case "no height" of `TestVerdictAndQualityFollowTheGroundResolution` now expects the warning.
+
+The verdict stays, because nothing in such a file tells a view that was too high from one that was not:
+
+| Option | Why not |
+|---|---|
+| `inconclusive` for every such file | That is every plain PNG, TIFF and JPEG without people, also from a camera on the ground. Damaged files would no longer stand out, and the released documents give `nobody_found` for them |
+| A new verdict | Programs that follow the released enumeration would take every such file for one that was not searched |
+| Estimate the scale from the pixels | An empty scene has no object of a known size |
+
 ## Cost
 
 One byte in a tombstone's index record, and one pass over the waiting repeats each second. An exclusion makes the ground of all of that drone's results unsearched, and sends up to 64 corrections a second.
@@ -22,7 +36,6 @@ One byte in a tombstone's index record, and one pass over the waiting repeats ea
 
 ## Open
 
-- A file without a height still reads `nobody_found`, with the note that its resolution is unknown and without searched ground (`TestKnownIssueFileWithoutAHeightReadsNobodyFound`). Its pixels do not give
-  its scale, so the only other answer is `inconclusive` for every file without telemetry, which includes all plain PNG and TIFF files. That would hide the real warnings among them, and was not tried.
+- A file without a height still has the verdict `nobody_found` (`TestKnownIssueFileWithoutAHeightReadsNobodyFound`); see above.
 - Results from before this release have no mark, and are doubted only within the minute. A running `submit --watch` repeats a doubted image only at its next start.
 - A drone still excludes only itself.

@@ -61,7 +61,7 @@ func TestVerdictAndQualityFollowTheGroundResolution(t *testing.T) {
 		result := scanPrepared(t, sampledata.EmptyImage, PrepareOptions{Camera: &test.camera})
 		require.Equal(t, test.verdict, result.Verdict, name)
 		require.Equal(t, test.qualities, listQualities(result.Footprints), name)
-		require.Equal(t, test.verdict == VerdictInconclusive || name == "near the limit", len(result.Warnings) > 0, name)
+		require.Equal(t, test.verdict == VerdictInconclusive || name == "near the limit" || name == "no height", len(result.Warnings) > 0, name)
 	}
 }
 

@@ -76,12 +76,20 @@ func ParseResult(kind string, output []byte) (Result, error) {
 			result.Verdict = VerdictBlank
 		}
 	}
+	result.AddUnknownResolutionWarning()
 	for index, footprint := range result.Footprints {
 		if footprint.Quality == "" && result.Verdict != VerdictPeopleFound && result.Verdict != VerdictNobodyFound {
 			result.Footprints[index].Quality = QualityInconclusive
 		}
 	}
 	return result, nil
+}
+
+// AddUnknownResolutionWarning ensures that VerdictNobodyFound has a ResolutionM or a warning, which every client displays.
+func (r *Result) AddUnknownResolutionWarning() {
+	if r.Verdict == VerdictNobodyFound && r.ResolutionM == 0 {
+		r.AddWarning(UnknownResolutionText)
+	}
 }
 
 // validateExternal requires a known verdict, and makes r claim no more than a built-in kind would.

@@ -30,3 +30,15 @@ func TestKnownIssueFileWithoutAHeightReadsNobodyFound(t *testing.T) {
 	knownissue.Expect(t, "a file that does not give its ground resolution reads nobody_found at any height")
 	require.NotEqual(t, VerdictNobodyFound, scanFile(t, KindPerson, sampledata.EmptyImage).Verdict)
 }
+
+func TestNobodyAtAnUnknownResolutionHasAWarning(t *testing.T) {
+	require.Contains(t, scanFile(t, KindPerson, sampledata.EmptyImage).Warnings, UnknownResolutionText)
+	for output, expected := range map[string][]string{
+		`{"verdict":"nobody_found","detections":[]}`:                    {UnknownResolutionText},
+		`{"verdict":"nobody_found","detections":[],"resolution_m":0.1}`: nil,
+	} {
+		stored, err := ParseResult(KindPerson, []byte(output))
+		require.NoError(t, err)
+		require.Equal(t, expected, stored.Warnings)
+	}
+}

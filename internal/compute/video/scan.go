@@ -143,7 +143,9 @@ func (m *merger) addFrame(frame scannedFrame) {
 		report.Footprints = append(report.Footprints, footprint)
 	}
 	for _, warning := range result.Warnings {
-		report.AddWarning(warning)
+		if warning != executor.UnknownResolutionText { // it qualifies a verdict, and finishReport decides the video's
+			report.AddWarning(warning)
+		}
 	}
 }
 
@@ -162,6 +164,7 @@ func (m *merger) finishReport(duration time.Duration, readGaps []Gap) *Report {
 		report.ResolutionM = 0
 	}
 	report.Verdict = m.getVerdict(m.firstErr != nil || len(readGaps) > 0)
+	report.AddUnknownResolutionWarning()
 	return report
 }
 

@@ -3,7 +3,6 @@ package batch
 import (
 	"fmt"
 
-	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/compute/thermal"
 	"github.com/vuhara/swarmnet/internal/compute/video"
 )
@@ -27,8 +26,6 @@ func (r Row) FormatLines() []string {
 	}
 	if result.ResolutionM > 0 {
 		lines = append(lines, fmt.Sprintf("ground resolution: %.2f m per pixel or finer", result.ResolutionM))
-	} else if result.Verdict == executor.VerdictNobodyFound {
-		lines = append(lines, executor.UnknownResolutionText)
 	}
 	if result.Position != nil {
 		lines = append(lines, fmt.Sprintf("camera position: %.6f, %.6f", result.Position.Latitude, result.Position.Longitude))

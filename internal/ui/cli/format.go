@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode"
@@ -91,7 +92,7 @@ func formatJob(job client.Job) string {
 	for _, warning := range scan.Warnings {
 		lines = append(lines, "Warning: "+warning)
 	}
-	if job.Finding == client.FindingNobody && scan.ResolutionM == 0 {
+	if job.Finding == client.FindingNobody && scan.ResolutionM == 0 && !slices.Contains(scan.Warnings, executor.UnknownResolutionText) { // an earlier release or an external kind
 		lines = append(lines, "Note: "+executor.UnknownResolutionText)
 	}
 	if scan.Position != nil {
