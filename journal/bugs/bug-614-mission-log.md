@@ -20,5 +20,10 @@ maydays need, and free none, because the inbox keeps its entries until all is wr
 
 **Tests.** `failed_read_test.go` in `ui/console`. Its three tests fail with the fold from memory and the replay of the inbox turned off.
 
-**Open.** While the disk refuses writes, the changes in memory are bounded only by what the inbox accepts. A post that cannot load its log shows new maydays, but cannot act on them until it has loaded, and a rescuer's alerts answer 503 until then.
+**Before the load.** A log that could not load answered no refresh, so a response waited for ever, the alerts gave 503 and TAK got no emergency. `incident/unloaded.go` now serves refreshes
+between the attempts to load. They end with `ErrNotLoaded`, which only a caller of one provisional incident ignores: a stored incident may lack its latest action. The alerts say `partial`, and the page keeps what it had.
+`TestPostThatCannotLoadItsLogActsOnlyOnNewIncidents`, the cases before a start of `TestUnreadableRecordsHideNoMayday` and `tak.TestMaydayReachesTheDeviceAndTheAlertsBeforeTheLogLoads` show it.
+
+**Open.** While the disk refuses writes, the changes in memory are bounded only by what the inbox accepts. Until a log has loaded, TAK gets no chat or markers, and no earlier incident takes a response.
+A response to a person's further mayday does not know the sequence numbers of that person's stored incident, so it merges like that of a post that was cut off.
 The replay of the inbox at a start still reads on the event loop.

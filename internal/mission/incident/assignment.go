@@ -77,7 +77,7 @@ func (l *Log) followAssignments(ctx context.Context) (err error) {
 	for _, id := range slices.Sorted(maps.Keys(l.assignments)) {
 		current := l.assignments[id]
 		mayAct := l.status.CatchUp.MayActOn(getLast(event.ParseIDs(current.record.GetDecidingAction().MessageID)))
-		if mayAct && !self.IsRevoked && !l.shouldYield(startedAt) && (current.roster != contacts || !current.dueAt.IsZero() && !time.Now().Before(current.dueAt)) {
+		if mayAct && l.CheckCurrent(id) == nil && !self.IsRevoked && !l.shouldYield(startedAt) && (current.roster != contacts || !current.dueAt.IsZero() && !time.Now().Before(current.dueAt)) {
 			sendErr := errors.Join(l.reportUnpairedAssignee(ctx, contacts, current.record), l.updateAssignee(ctx, contacts, current))
 			if err = errors.Join(err, sendErr); sendErr == nil {
 				current.roster = contacts

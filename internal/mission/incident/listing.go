@@ -324,6 +324,9 @@ func (l *Log) ListIncidents(ctx context.Context, query Query) (List, error) {
 // GetIncident returns an error that wraps service.ErrNotFound unless reader may see an incident with id. A late event can
 // change the ID of an incident, so id may be that of any of its roots.
 func (l *Log) GetIncident(ctx context.Context, reader, id string) (*fold.Incident, error) {
+	if err := l.CheckCurrent(id); err != nil {
+		return nil, err
+	}
 	ids, err := l.resolveIDs(ctx, []string{id})
 	if err != nil {
 		return nil, err

@@ -15,7 +15,6 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/ordered"
-	"github.com/vuhara/swarmnet/internal/base/realtime"
 	"github.com/vuhara/swarmnet/internal/mission/coverage"
 	"github.com/vuhara/swarmnet/internal/mission/event"
 	"github.com/vuhara/swarmnet/internal/mission/fold"
@@ -182,8 +181,7 @@ func (l *Log) Run(ctx context.Context) {
 		return // the process is stopping
 	}
 	for err := l.loadRecords(ctx); err != nil; err = l.loadRecords(ctx) {
-		l.setError(ctx, errors.Join(err, l.showUnfoldedBeforeLoad(ctx)))
-		if !realtime.Sleep(ctx, retryDelay) {
+		if !l.serveUntilRetry(ctx, err) {
 			return
 		}
 	}
@@ -362,17 +360,22 @@ func (l *Log) awaitPasses(ctx context.Context, includesBacklog bool) error {
 func (l *Log) Refresh(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, maxRefreshWait)
 	defer cancel()
-	_ = l.awaitPasses(ctx, true) // Progress.Faults names a failure, and the last state is still worth showing
-	select {
-	case <-l.loaded:
-		return nil
-	default:
+	for {
+		_ = l.awaitPasses(ctx, true) // Progress.Faults names a failure, and the last state is still worth showing
 		l.mutex.RLock()
-		defer l.mutex.RUnlock()
-		if len(l.failed.provisional) > 0 {
-			return errors.Join(ErrNotLoaded, ErrHasOnlyNewIncidents, l.err)
+		hasNewIncidents, err := len(l.failed.provisional) > 0, l.err
+		l.mutex.RUnlock()
+		if l.isLoaded() {
+			return nil
+		} else if hasNewIncidents {
+			return errors.Join(ErrNotLoaded, ErrHasOnlyNewIncidents, err)
 		}
-		return errors.Join(ErrNotLoaded, l.err)
+		select {
+		case <-l.loaded:
+		case <-time.After(writeDelay):
+		case <-ctx.Done():
+			return errors.Join(ErrNotLoaded, err)
+		}
 	}
 }
 

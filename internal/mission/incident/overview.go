@@ -128,12 +128,14 @@ type Alerts struct {
 	Answered    []*fold.Incident `json:"answered"`
 	ChangeCount uint64           `json:"change_count"` // differs whenever the log has changed
 	Faults      []string         `json:"faults,omitempty"`
+	// IsPartial is set until the log has loaded. The lists may then omit what the person has had before.
+	IsPartial bool `json:"partial,omitempty"`
 }
 
 // GetAlerts returns the alerts of a person of this handheld who has seen all answers up to the cursor after.
 func (l *Log) GetAlerts(ctx context.Context, person roster.Contact, after uint64) (Alerts, error) {
 	progress := l.GetProgress()
-	alerts := Alerts{Totals: Totals{AlarmProbability: fold.AlarmProbability}, ChangeCount: progress.ChangeCount, Faults: progress.Faults}
+	alerts := Alerts{Totals: Totals{AlarmProbability: fold.AlarmProbability}, ChangeCount: progress.ChangeCount, Faults: progress.Faults, IsPartial: !l.isLoaded()}
 	address, isOwnAddress := person.Address(), newAddressMatcher(l.handheld.GetRoster(), person)
 	var open, ended, answered []*entry
 	pages := l.visitResidentEntries(func(e *entry) {

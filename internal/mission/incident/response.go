@@ -114,7 +114,7 @@ func (l *Log) Respond(ctx context.Context, request ResponseRequest, idempotencyK
 	}
 	l.responseMutex.Lock()
 	defer l.responseMutex.Unlock()
-	if err := l.awaitSentResponses(ctx); err != nil {
+	if err := l.awaitSentResponses(ctx, request.Incident); err != nil {
 		return nil, err
 	}
 	record, err := l.getFoldedIncident(ctx, request.Incident)
@@ -143,11 +143,11 @@ func (l *Log) Respond(ctx context.Context, request ResponseRequest, idempotencyK
 	return l.getCurrentIncident(ctx, request.Incident)
 }
 
-// awaitSentResponses is applyPending that also waits for the responses that are not yet on disk. Their requests
+// awaitSentResponses is applyPendingTo that also waits for the responses that are not yet on disk. Their requests
 // may have ended, and a further response must not get the same sequence number.
-func (l *Log) awaitSentResponses(ctx context.Context) error {
+func (l *Log) awaitSentResponses(ctx context.Context, id string) error {
 	for timeout := time.After(pendingResponseTimeout); ; {
-		err := l.applyPending(ctx)
+		err := l.applyPendingTo(ctx, id)
 		l.mutex.RLock()
 		hasPendingAction := l.status.HasPendingAction
 		l.mutex.RUnlock()
@@ -163,7 +163,7 @@ func (l *Log) awaitSentResponses(ctx context.Context) error {
 }
 
 func (l *Log) getCurrentIncident(ctx context.Context, id string) (*fold.Incident, error) {
-	err := l.applyPending(ctx)
+	err := l.applyPendingTo(ctx, id)
 	if err != nil {
 		return nil, err
 	}
@@ -329,7 +329,7 @@ func (l *Log) CloseBatch(ctx context.Context, closure BatchClosure) (closedCount
 	}
 	l.responseMutex.Lock()
 	defer l.responseMutex.Unlock()
-	err = l.awaitSentResponses(ctx)
+	err = l.awaitSentResponses(ctx, "")
 	if err != nil {
 		return 0, err
 	}

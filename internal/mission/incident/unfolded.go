@@ -1,7 +1,6 @@
 package incident
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -162,16 +161,4 @@ func (l *Log) checkActionsFolded(record *fold.Incident) error {
 		isNamed := func(id message.ID) bool { return slices.Contains(record.MessageIDs, id.String()) }
 		return action.Kind == event.KindAction && slices.ContainsFunc(action.Names, isNamed) && !slices.ContainsFunc(record.Actions, isShown)
 	})
-}
-
-// showUnfoldedBeforeLoad lets a log that cannot load its records show the maydays that arrive.
-func (l *Log) showUnfoldedBeforeLoad(ctx context.Context) error {
-	_, err := l.handheld.AwaitEvents(ctx)
-	l.changes.mutex.Lock()
-	changes := slices.Clone(l.changes.urgent)
-	l.changes.mutex.Unlock()
-	for _, change := range changes {
-		l.addUnfolded(change.Record)
-	}
-	return cmp.Or(err, l.showUnfolded(ctx))
 }

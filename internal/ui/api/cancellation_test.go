@@ -89,7 +89,7 @@ func TestCancellationWithoutTheIncidentLogEndsNoUnknownMayday(t *testing.T) {
 	unknown, known := sendMayday("", `{"text":"unknown"}`, nil), sendMayday("", `{"text":"known"}`, nil)
 	f.Options.WrapStore = func(disk store.Store) store.Store { return unreadableLogDisk{disk} }
 	f.Restart()
-	require.Equal(t, http.StatusServiceUnavailable, f.sendRequest("GET", own+"/alerts", "").status)
+	require.Equal(t, http.StatusServiceUnavailable, f.sendRequest("GET", own+"/incidents", "").status)
 	require.Equal(t, accepted.ID, sendMayday("key", `{"cancel":true}`, []string{}).ID, "a retry needs no log")
 	later := sendMayday("", `{"text":"later"}`, nil)
 	require.Equal(t, []string{unknown.ID, later.ID}, sendMayday("", `{"cancel":true}`, []string{known.ID}).Decode().(*client.Mayday).Except)
@@ -101,7 +101,7 @@ func TestCancellationWithoutKnownMaydayIDsNeedsNoIncidentLog(t *testing.T) {
 	require.NoError(t, err)
 	f.Options.WrapStore = func(disk store.Store) store.Store { return unreadableLogDisk{disk} }
 	f.Restart()
-	require.Equal(t, http.StatusServiceUnavailable, f.sendRequest("GET", own+"/alerts", "").status)
+	require.Equal(t, http.StatusServiceUnavailable, f.sendRequest("GET", own+"/incidents", "").status)
 	_, err = f.sendMayday("", `{"cancel":true}`, nil)
 	require.NoError(t, err)
 

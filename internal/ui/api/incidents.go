@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"net/http"
 	"sync"
@@ -62,10 +63,13 @@ func listIncidents(e *exchange, log *incident.Log) error {
 	return e.writeJSON(http.StatusOK, list)
 }
 
-func getAlerts(e *exchange, log *incident.Log) error {
-	after := e.parseInteger("after", 0, 0, math.MaxUint64)
-	err := e.checkParameters()
-	if err != nil {
+// getAlerts also serves a log that has only the maydays since its start. The alerts' faults then say so.
+func (s *Server) getAlerts(e *exchange) error {
+	after, log := e.parseInteger("after", 0, 0, math.MaxUint64), s.GetIncidentLog(e.user.Handheld)
+	if err := e.checkParameters(); err != nil {
+		return err
+	}
+	if err := log.Refresh(e.request.Context()); err != nil && !errors.Is(err, incident.ErrHasOnlyNewIncidents) {
 		return err
 	}
 	alerts, err := log.GetAlerts(e.request.Context(), e.user.GetContact(), after)

@@ -123,7 +123,7 @@ func (s *Server) getRoutes() []route {
 		{pattern: "GET " + handheld, handler: s.newHandler(rejectParameters(getHandheld))},
 		{pattern: "GET " + handheld + "/positions", handler: s.newHandler(rejectParameters(listPositions))},
 		{pattern: "PUT " + handheld + "/position", handler: s.newHandler(rejectParameters(setPosition))},
-		{pattern: "GET " + handheld + "/alerts", handler: s.newHandler(s.withIncidentLog(getAlerts))},
+		{pattern: "GET " + handheld + "/alerts", handler: s.newHandler(s.getAlerts)},
 		{pattern: "GET " + handheld + "/tasks", handler: s.newHandler(rejectParameters(s.withIncidentLog(listTasks)))},
 		{pattern: "POST " + handheld + "/tasks/{id}", handler: s.newHandler(rejectRevoked(rejectParameters(s.withIncidentLog(answerTask))))},
 		{pattern: "GET " + handheld + "/coverage", handler: s.newHandler(s.withIncidentLog(getCoverage))},

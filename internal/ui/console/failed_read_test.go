@@ -2,6 +2,7 @@ package console
 
 import (
 	"fmt"
+	"net/http"
 	"testing"
 	"time"
 
@@ -48,10 +49,9 @@ func TestUnreadableRecordsHideNoMayday(t *testing.T) {
 					require.Contains(m.t, shown, "other")
 					if !isBeforeStart {
 						require.Contains(m.t, shown, "first")
-						_, err := post.log.Respond(m.t.Context(), incident.ResponseRequest{Incident: otherID, Status: client.ResponseAssigned, Assignee: new("h3")}, "")
-						require.NoError(m.t, err)
-						require.Contains(m.t, summarizeIncidents(post.getMap().Pinned), "mayday h2 active assigned h3 other")
 					}
+					require.Equal(m.t, http.StatusOK, post.sendResponse(incident.ResponseRequest{Incident: otherID, Status: client.ResponseAssigned, Assignee: new("h3")}))
+					require.Contains(m.t, summarizeIncidents(post.getMap().Pinned), "mayday h2 active assigned h3 other")
 					setError(nil)
 					m.deliverAll()
 					require.Equal(m.t, describeViews(m.nodes[firstPost]), describeViews(post))
@@ -100,4 +100,31 @@ func TestEventsBeyondTheLimitOfFailuresAreNotLost(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestPostThatCannotLoadItsLogActsOnlyOnNewIncidents(t *testing.T) {
+	runMission(t, func(m *mission) {
+		post, assignee := m.nodes[0], m.nodes[3]
+		storedID := m.send(m.nodes[1], "", client.Mayday{Text: "stored"}, allHands)
+		m.sendImageReport(1)
+		m.deliverAll()
+		post.setRecordError("view/outline/", store.ErrUnreadable) // the load fails after it has read the stored mayday
+		m.restart(post)
+		id := m.send(m.nodes[2], "", client.Mayday{Text: "private text"}, client.AddressCommandPost)
+		m.deliverLatest(m.nodes[2], post)
+		waitUntilIdle()
+		require.Equal(m.t, http.StatusServiceUnavailable, post.sendResponse(incident.ResponseRequest{Incident: storedID, Status: client.ResponseClosed}))
+		require.Equal(m.t, http.StatusOK, post.sendResponse(incident.ResponseRequest{Incident: id, Status: client.ResponseAcknowledged}))
+		require.Equal(m.t, http.StatusOK, post.sendResponse(incident.ResponseRequest{Incident: id, Status: client.ResponseAssigned, Assignee: new("h3")}))
+		waitUntilIdle()
+		m.connect(m.listNodes())
+		m.deliverMessages()
+		m.connect()
+		waitUntilIdle()
+		require.Contains(m.t, listAssignments(assignee)[0].Briefing.Subject, "private text")
+		post.setRecordError("view/outline/", nil)
+		m.deliverAll()
+		require.Contains(m.t, summarizeIncidents(post.getMap().Pinned), "mayday h2 active assigned h3 private text")
+		require.Equal(m.t, describeViews(m.nodes[firstPost]), describeViews(post))
+	})
 }

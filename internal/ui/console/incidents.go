@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -40,6 +41,9 @@ var problemKinds = []struct {
 	{store.ErrFull, http.StatusInsufficientStorage, "store_full"},
 }
 
+// newIncidentPaths work before the incident log has loaded. The map sounds the siren, and names the fault that keeps the other incidents from it.
+var newIncidentPaths = []string{"/v1/console/map", "/v1/console/incident", "/v1/console/responses"}
+
 // An operation writes its response, or else returns an error.
 type operation func(http.ResponseWriter, *http.Request) error
 
@@ -47,8 +51,7 @@ type operation func(http.ResponseWriter, *http.Request) error
 func (c *Console) newHandler(serve operation) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		err := c.config.Incidents.Refresh(request.Context())
-		// The map sounds the siren, and names the fault that keeps the other incidents from it.
-		if err == nil || errors.Is(err, incident.ErrHasOnlyNewIncidents) && request.URL.Path == "/v1/console/map" {
+		if err == nil || errors.Is(err, incident.ErrHasOnlyNewIncidents) && slices.Contains(newIncidentPaths, request.URL.Path) {
 			err = serve(writer, request)
 		}
 		for _, kind := range problemKinds {

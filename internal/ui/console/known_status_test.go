@@ -1,12 +1,10 @@
 package console
 
 import (
-	"context"
 	"encoding/json"
 	"net/http"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -15,7 +13,6 @@ import (
 	"github.com/vuhara/swarmnet/internal/mission/fold"
 	"github.com/vuhara/swarmnet/internal/mission/incident"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
-	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 )
 
@@ -200,24 +197,6 @@ func TestKnownIssueEvictedWithdrawalLeavesGroundSearched(t *testing.T) {
 		m.restart(mate)
 		waitUntilIdle()
 		require.False(m.t, showsGround(mate), "the withdrawn ground reads as searched")
-	})
-}
-
-func TestKnownIssuePostCannotActWhileItsLogCannotLoad(t *testing.T) {
-	knownissue.Expect(t, "an action needs the loaded log, although its mayday is shown from memory")
-	runMission(t, func(m *mission) {
-		post := m.nodes[0]
-		m.sendImageReport(1)
-		post.setRecordError("view/", store.ErrUnreadable)
-		m.restart(post)
-		id := m.send(m.nodes[2], "", client.Mayday{Text: "trapped"}, allHands)
-		m.deliverLatest(m.nodes[2], post)
-		waitUntilIdle()
-		require.Len(m.t, post.getMap().Pinned, 1)
-		ctx, cancel := context.WithTimeout(m.t.Context(), time.Minute)
-		defer cancel()
-		_, err := post.log.Respond(ctx, incident.ResponseRequest{Incident: id, Status: client.ResponseAcknowledged}, "")
-		require.NoError(m.t, err, "the post cannot acknowledge the mayday")
 	})
 }
 

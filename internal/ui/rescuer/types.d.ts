@@ -154,7 +154,7 @@ interface Task {
 }
 
 interface Totals { open_survivor_count: number; unreviewed_count: number; likely_count: number; likely_cursor: number; alarm_probability: number }
-interface Alerts extends Totals { maydays: Incident[]; answered: Incident[]; change_count: number; faults?: string[] }
+interface Alerts extends Totals { maydays: Incident[]; answered: Incident[]; change_count: number; faults?: string[]; partial?: boolean }
 
 interface Detection extends Person { x_min: number; y_min: number; x_max: number; y_max: number }
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/base/realtime"
 	"github.com/vuhara/swarmnet/internal/mission/fold"
 	"github.com/vuhara/swarmnet/internal/mission/incident"
 )
@@ -40,6 +41,26 @@ type mapState struct {
 
 func newMapState(s *session) *mapState {
 	return &mapState{session: s, emergencies: map[string]*client.Mayday{}}
+}
+
+// waitForLoad returns once the incident log has loaded. Until then it sends the emergencies that the log has in memory.
+func (m *mapState) waitForLoad(ctx context.Context) error {
+	for {
+		err := m.session.incidents.Refresh(ctx)
+		if err == nil {
+			return nil
+		}
+		if errors.Is(err, incident.ErrHasOnlyNewIncidents) {
+			changed, _ := m.listChanged(ctx, fold.KindMayday) // the next iteration repeats a failed read
+			changed = slices.DeleteFunc(changed, func(record *fold.Incident) bool { return m.session.incidents.CheckCurrent(record.ID) != nil })
+			if err := m.sendChangedEmergencies(ctx, changed); err != nil {
+				return err
+			}
+		}
+		if !realtime.Sleep(ctx, findingInterval) {
+			return ctx.Err()
+		}
+	}
 }
 
 // sendUpdates sends emergencies first, so that no number of markers delays one.
@@ -82,8 +103,15 @@ func (m *mapState) listChanged(ctx context.Context, kind string) ([]*fold.Incide
 // sendEmergencies sends one event for each person whose mayday has changed: the open one, or else a cancellation.
 func (m *mapState) sendEmergencies(ctx context.Context) error {
 	changed, err := m.listChanged(ctx, fold.KindMayday)
-	if len(changed) == 0 || err != nil {
+	if err != nil {
 		return err
+	}
+	return m.sendChangedEmergencies(ctx, changed)
+}
+
+func (m *mapState) sendChangedEmergencies(ctx context.Context, changed []*fold.Incident) error {
+	if len(changed) == 0 {
+		return nil
 	}
 	open, err := m.session.incidents.ListIncidents(ctx, incident.Query{Kind: fold.KindMayday, Status: incident.StatusOpen})
 	fold.SortMaydays(open.Incidents)

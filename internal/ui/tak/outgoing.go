@@ -37,10 +37,10 @@ func (s *session) forwardMessages(ctx context.Context) error {
 	if cursor == 0 {
 		cursor, err = s.findFirstChatCursor(ctx)
 	}
-	for err == nil && s.incidents.Refresh(ctx) != nil {
-		err = ctx.Err()
-	}
 	shown := newMapState(s)
+	if err == nil {
+		err = shown.waitForLoad(ctx)
+	}
 	for err == nil {
 		progress := s.incidents.GetProgress()
 		err = shown.sendUpdates(ctx, progress.ChangeCount)

@@ -76,7 +76,9 @@ const requestAlerts = (options) => requestJSON(`${state.basePath}/alerts?after=$
 
 /** @param {Alerts} alerts */
 function setAlerts(alerts) {
-  log.alerts = alerts;
+  const previous = alerts.partial && log.alerts;
+  const mergeIncidents = (/** @type {Incident[]} */ current, /** @type {Incident[]} */ earlier) => [...current, ...earlier.filter(({ id }) => !current.some((other) => other.id === id))];
+  log.alerts = previous ? { ...previous, faults: alerts.faults, maydays: mergeIncidents(alerts.maydays, previous.maydays), answered: mergeIncidents(alerts.answered, previous.answered) } : alerts;
   setChangeCount(alerts.change_count);
 }
 
