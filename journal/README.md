@@ -571,3 +571,4 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [The detection of impaired frames harmed two ordinary cases](bugs/bug-video-regressions.md)
 - [A preemption at the start looked like a suspend](bugs/bug-false-suspend-at-start.md)
 - [Two tests failed now and then, and the product was right](bugs/bug-new-tests-that-raced.md)
+- [A carried mayday that preceded its group key was never shown](bugs/bug-parcel-before-its-key.md)

@@ -50,8 +50,6 @@ Unless a line says otherwise, these come from reading the code of 843f9177, and 
 **From an independent test of the core**
 
 - After a post's replacement, a handheld that knows only the revocation omits the new post from a mayday to all hands and from a report. If the sender is lost, only the log's repair brings them.
-- A drone or a ferry with a short contact may give a whole partition a part of the key table.
-- A carrier opens a parcel once and ignores the error, so a post that gets it just before a new key may never list it.
 - The background check does not restore `0.watermark`. After its removal, a truncated log may raise no fault.
 - Drones offer all-hands entries by the sender's time of day, so a step back within a large backlog should give `early` flags.
 - One `action-in-answer` violation after damage to a post's data file was not examined.
@@ -59,10 +57,9 @@ Unless a line says otherwise, these come from reading the code of 843f9177, and 
 
 **From an independent test of the clients and connectors**
 
-- A frozen live stream repeats one JPEG, which the camera drops by its digest, so it scans nothing and shows no fault. The same holds if every frame is blank or in visible light.
+- A stream whose frames are all blank or in visible light shows no fault.
 - Damaged frames gave a second finding for one person, in two single runs.
 - Stopping a video soon after a restart finishes it with only the new pass's frames, and so omits people who were reported.
-- After a failed listing of the videos, a repeated upload with the same key fails its rename and deletes the earlier directory.
 - A read error in a subtitle track is ignored, and a camera then records the video as done without positions.
 - A position is extrapolated for up to 5 s while only `GLOBAL_POSITION_INT` is missing, and that age is not in the uncertainty.
 - `submit` names a live stream's gaps only at its end, and an urgent video waits for a decoder in the order of arrival.

@@ -81,8 +81,9 @@ func (e *courierMessages) OpenParcel(p *courier.Parcel, age time.Duration) (isPe
 		blocked.blockedTime += r.Clock.Now() - blocked.heardAt
 	}
 	origin := replyTarget{id: p.ID.Sender.ID, isLog: len(p.Recipients) == 0}
-	// A handheld that was enrolled after a message to all hands is no recipient, and only carries it.
-	return r.takeEnvelope(origin, sealed, offer{age: age, isAgeExact: age < courier.UnknownAge, isStale: true}, false) == nil
+	err := r.takeEnvelope(origin, sealed, offer{age: age, isAgeExact: age < courier.UnknownAge, isStale: true}, false)
+	// The key of a message to all hands may still be on its way. A handheld that was enrolled after the message is no recipient, and only carries it.
+	return err == nil || sealed.hasAudience() && sealed.isAddressedTo(r.Self.ID)
 }
 
 // GetCarriedCount returns the number of other handhelds' urgent messages that this one carries to a drone.
