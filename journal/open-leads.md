@@ -93,7 +93,7 @@ An audit of 843f9177 found these.
 | The check of P4 | A rollback removes both time limits | Slow outcomes after a restore |
 | The goodput of long deadlines, and the launcher's air tests | They run without hidden senders, and without overhearing | A collapse with hidden senders |
 | [Declared changes](test-changes.md) | A backlog keeps 3% of a radio instead of 5%, and receipts are collected over 12 drones instead of 20 | Slow backlogs |
-| `.ci/run` | It accepts the status 1 of `bench` on Wi-Fi, and `--safety` drops the rules `lease-valid` and `P4-decision`. It runs 19 of 67 field trials, and the upgrade tests skip without Git history | Expired leases, and regressions in upgrades and stalls |
+| `.ci/run` | It runs 19 of 67 field trials, and the upgrade tests skip without Git history | Regressions in upgrades and stalls |
 | `test/known_issues/run` | It succeeds if a test passes, and takes any violation as the expected one. The link's seed 6084 passes | A new loss on a listed seed |
 
 ## Tests that failed now and then

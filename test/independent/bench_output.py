@@ -7,6 +7,7 @@ import re
 from evidence import NEVER, Evidence, Message
 
 PEAK_JOBS_PER_DRONE_SECOND = 2.1  # 300 jobs/s on 150 drones, plus the variance of Poisson arrivals
+REPORTED_SAFETY_PROMISES = ("P1", "P2", "P3", "lease")  # the report's own checks that do not depend on the host's speed
 
 
 def read_lines(paths):
@@ -84,6 +85,9 @@ def compute_figures(evidence):
 
 
 def check_report(evidence, figures, report):
+    for promise in REPORTED_SAFETY_PROMISES:
+        count = (report.get("violations_by_promise") or {}).get(promise, 0)
+        evidence.require("report-safety", count == 0, "report.json has %d violations of %s", count, promise)
     for section, values in figures.items():
         for name, expected in values.items():
             actual = report[section][name]

@@ -18,7 +18,7 @@ EXIT_STATUSES = {"PASS": 0, "FAIL": 1, "INVALID": 3}
 # A busy host can break these rules, which limit a time or need spare processor time.
 TIMING_RULES = {
     "P1-takeover", "P4-admission", "P4-deadline", "P4-decision", "P4-overdue", "P4-refusal-time", "P5-latency",
-    "api-preview", "lease-valid", "recorder-lag", "repair-time",
+    "api-preview", "lease-length", "recorder-lag", "repair-time",
 }
 
 

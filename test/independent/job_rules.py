@@ -38,7 +38,7 @@ def check_outcome_exists(evidence, job):
     if job.acknowledged_at != NEVER:
         evidence.require("P1-outcome", job.outcomes, "%s was accepted and has no outcome", job.id)
     elif job.is_durable or not evidence.was_down(job.origin, job.submitted_at, job.submitted_at + SECOND):  # else possibly never durable
-        evidence.require("P4-decision", job.outcomes, "%s was neither accepted nor refused", job.id)
+        evidence.require("P4-outcome", job.outcomes, "%s was neither accepted nor refused", job.id)
 
 
 def check_outcome(evidence, job):
@@ -191,7 +191,8 @@ def check_executions(evidence: Evidence, drone: str, records: list[dict]) -> Non
             lease_ns = record.get("lease_remaining_ns", 0)
             takeover_age_ns = 1000 * (record["time_us"] - takeover_times.get(item, -NEVER))
             limit_ns = max(MAX_WIFI_LEASE_NS if evidence.has_wifi else MAX_GRANTED_LEASE_NS, MAX_TAKEOVER_LEASE_NS - max(0, takeover_age_ns - AUDIT_DELAY_NS))
-            evidence.require("lease-valid", 0 < lease_ns <= limit_ns, "%s started %s with a lease of %d ns", drone, item, lease_ns)
+            evidence.require("lease-valid", lease_ns > 0, "%s started %s with a lease of %d ns", drone, item, lease_ns)
+            evidence.require("lease-length", lease_ns <= limit_ns, "%s started %s with a lease of %d ns, limit %d ns", drone, item, lease_ns, limit_ns)
             evidence.require("lease-token", (item, token) not in fenced, "%s started %s under the fenced token %s", drone, item, token)
             evidence.require("one-job-at-a-time", item not in start_tokens, "%s started %s while it ran it", drone, item)
             start_tokens[item] = token
