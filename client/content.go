@@ -63,10 +63,14 @@ const PositionSourcePairedHandheld = "paired_handheld"
 
 // GetFullText returns the text, after a caution if the position is not the sender's own.
 func (m Mayday) GetFullText() string {
-	if m.PositionSource == PositionSourcePairedHandheld {
-		return "The position is the handheld's; the phone has no fix. " + m.Text
+	if m.PositionSource != PositionSourcePairedHandheld {
+		return m.Text
 	}
-	return m.Text
+	caution := "The position is the handheld's; the phone has no fix. "
+	if m.SenderStart != nil {
+		caution += "Its last fix was at " + m.SenderStart.String() + ". "
+	}
+	return caution + m.Text
 }
 
 // CoTTypeCasevac is the Marker.CoTType of a request to evacuate casualties.
@@ -103,6 +107,8 @@ type Marker struct {
 	CoTType  string    `json:"cot_type,omitempty"` // Cursor-on-Target type, such as "b-m-p-s-m"
 	Color    string    `json:"color,omitempty"`    // TAK's signed decimal ARGB value
 	Icon     string    `json:"icon,omitempty"`     // TAK's icon set path
+	// IsArchived is TAK's request to keep the marker after StaleAt.
+	IsArchived bool `json:"archived,omitempty"`
 	// Outline makes the marker a sector. Position is then where its name is shown.
 	Outline Outline `json:"outline,omitempty"`
 	// Operator names the person at a command post who has made the edit.

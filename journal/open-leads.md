@@ -21,10 +21,7 @@ The "Open" part of each file in [bugs/](bugs) has what that fix left. Paths are 
 
 | Bug | Cause | Proposal |
 |---|---|---|
-| An archived marker arrives expired | `client.Marker` does not carry `archive`. No TAK application was run | Carry it |
 | TAK's repetition undoes a correction | It is relayed each minute, and by each new connection, as a new edit | Compare it with that device's latest edit in the log |
-| TAK's position and "delivered" mark end with a connection | Both belong to the session | Keep them in the gateway, by device |
-| TAK's reply goes to the own team | `session.getRoom` maps every channel to the device's color | Show another team's channel as direct chat, and add the guests to team chat |
 
 **From an independent test of the operator's tools**
 

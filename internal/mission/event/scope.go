@@ -185,7 +185,7 @@ func ListMembers(contacts *roster.Roster, scope Scope) (members []mesh.NodeID) {
 // and any other recipient. A report or a marker that has no address goes to the command posts and the sender's team,
 // also while either has no member.
 func ListRequestScopes(contacts *roster.Roster, sender mesh.NodeID, request message.Request, e *Event) []Scope {
-	if request.Channel == message.AllHands {
+	if request.Channel == message.AllHands || slices.Contains(request.Groups, client.AddressAllHands) {
 		return []Scope{All}
 	}
 	scopes := []Scope{NewPersonScope(sender, e.Phone)}

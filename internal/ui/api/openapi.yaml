@@ -1389,6 +1389,7 @@ components:
         position: {$ref: "#/components/schemas/Position"}
         remarks: {type: string}
         stale_at: {type: string, format: date-time}
+        archived: {type: boolean, description: "TAK's request to keep the marker after stale_at."}
         cot_type: {type: string}
         color: {type: string}
         icon: {type: string}

@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/live/inprocess"
 )
@@ -17,18 +16,4 @@ func TestKnownIssueJSONOutputHasControlCharacters(t *testing.T) {
 	output := runCommand(t, 0, "inbox", "--as=h1", "--json")
 	require.Contains(t, output, "2J")
 	require.NotContains(t, output, "\u009b")
-}
-
-func TestKnownIssuePhoneMaydayClaimsTheHandheldsPosition(t *testing.T) {
-	knownissue.Expect(t, "send --mayday copies the status's position without its source")
-	swarm, _ := startSwarm(t)
-	pairing, err := swarm.Connect(inprocess.Alpha1).PairPhone(t.Context(), client.PairingRequest{Callsign: "Anna"})
-	require.NoError(t, err)
-	t.Setenv("SWARMNET_TOKEN", pairing.Token)
-	runCommand(t, 0, "send", "--mayday", "trapped")
-	page, err := swarm.Connect(inprocess.CommandPost).ReadInbox(t.Context(), client.InboxQuery{Wait: inprocess.Timeout})
-	require.NoError(t, err)
-	mayday := page.Deliveries[0].Decode().(*client.Mayday)
-	require.NotNil(t, mayday.Position)
-	require.Equal(t, client.PositionSourcePairedHandheld, mayday.PositionSource, "the handheld's position reads as the phone's own")
 }

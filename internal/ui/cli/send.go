@@ -147,7 +147,11 @@ func (o *sendOptions) buildMayday(command *cobra.Command, handheld *client.Handh
 		return err
 	}
 	o.request.To, o.request.IdempotencyKey = []string{client.AddressAllHands}, cmp.Or(o.request.IdempotencyKey, client.NewIdempotencyKey())
-	o.request.Content, err = client.NewContent(client.Mayday{Cancel: o.isMaydayCancel, Text: text, Position: status.Position})
+	mayday := client.Mayday{Cancel: o.isMaydayCancel, Text: text, Position: status.Position}
+	if status.IsPhone && status.Position != nil && status.HandheldPosition != nil && *status.Position == *status.HandheldPosition {
+		mayday.PositionSource = client.PositionSourcePairedHandheld
+	}
+	o.request.Content, err = client.NewContent(mayday)
 	return err
 }
 

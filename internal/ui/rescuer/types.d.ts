@@ -113,7 +113,7 @@ interface Incident extends Sender, Handling {
   name?: string;
   text?: string;
   latest_text?: string;
-  marker?: { uid?: string; outline?: Outline; operator?: string; stale_at?: string; fields?: Record<string, string>; patients?: Record<string, string>[] };
+  marker?: { uid?: string; outline?: Outline; operator?: string; stale_at?: string; archived?: boolean; fields?: Record<string, string>; patients?: Record<string, string>[] };
   detection_count?: number;
   probability?: number;
   rank?: number;

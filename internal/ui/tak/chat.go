@@ -5,6 +5,7 @@ import (
 	"encoding/xml"
 	"time"
 
+	"github.com/vuhara/swarmnet/internal/identity"
 	"github.com/vuhara/swarmnet/internal/mission/roster"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 )
@@ -27,6 +28,13 @@ func (s *session) getRoom(channel string) chatRoom {
 		return chatRoom{deviceUID, self.Callsign, rootContactGroup, deviceUID}
 	}
 	return chatRoom{current.teamColor, current.teamColor, "TeamGroups", deviceUID}
+}
+
+// reachesSenderInRoom reports whether a reply in the room of channel reaches sender and stays within channel. A device has
+// only one team room, that of its rescuer's present team.
+func (s *session) reachesSenderInRoom(sender roster.Contact, channel string) bool {
+	team := identity.FoldCallsign(s.handheld.GetContact().Team)
+	return channel == "" || channel == message.AllHands || identity.FoldCallsign(channel) == team && identity.FoldCallsign(sender.Team) == team
 }
 
 func newChatHeader(sender roster.Contact, room chatRoom, messageID string) *chat {

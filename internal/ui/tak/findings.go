@@ -87,6 +87,9 @@ func (m *mapState) sendFindings(ctx context.Context) error {
 			continue
 		}
 		marker := convertFinding(record, clusters[index])
+		if current[marker.UID].UID != "" { // a client of the API chooses its job IDs
+			marker.UID = findingUIDPrefix + record.ID
+		}
 		current[marker.UID] = marker
 		if !reflect.DeepEqual(marker, m.findings[marker.UID]) {
 			events = append(events, newMarker(record.GetContact(s.handheld.GetRoster()), &marker, time.Now()))

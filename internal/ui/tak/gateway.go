@@ -50,6 +50,8 @@ type Gateway struct {
 	alerts                 alertSet
 	findingUIDs            uidHistory
 	chatFindingIDs         uidHistory // of the findings that were sent as chat
+	deviceReports          deviceReportList
+	marks                  markList
 	listInterfaceAddresses func() ([]net.Addr, error)
 
 	clients     ordered.Map[*httpserver.Connection, struct{}] // least recently active first

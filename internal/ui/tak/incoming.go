@@ -25,7 +25,6 @@ const (
 	repeatInterval = time.Minute
 	// maxTrackedCount bounds the UIDs that a connection remembers.
 	maxTrackedCount = 1024
-	receiptTimeout  = 24 * time.Hour
 	allChatRooms    = "All Chat Rooms"
 	unknownUID      = "unknown"
 )
@@ -86,7 +85,7 @@ func (s *session) updateDevice(received *event) {
 	if callsign := received.Detail.Contact.value.Callsign; len(callsign) <= presence.MaxNameBytes {
 		report.DeviceCallsign = callsign
 	}
-	s.handheld.Positions.SetDeviceReport(report, received.getPositionLifetime())
+	s.deviceReports.setReport(s, report, received.getPositionLifetime())
 }
 
 // getPositionLifetime returns how long the position of e is current. It compares only times of the device's own clock.
@@ -124,7 +123,7 @@ func (s *session) relayChat(ctx context.Context, received *event) error {
 		identity = fmt.Append(identity, phone)
 	}
 	request.IdempotencyKey = fmt.Sprintf("tak/%x", sha256.Sum256(identity))
-	s.postMessage(request, chatID)
+	s.postMessage(ctx, request, chatID)
 	return nil
 }
 
@@ -171,7 +170,7 @@ func (s *session) relayMarker(ctx context.Context, received *event) (err error) 
 	if received.Type != typeDelete {
 		marker = client.Marker{
 			UID: received.UID, Name: details.Contact.value.Callsign, Position: received.getPosition(), Remarks: details.Remarks.value.Text,
-			CoTType: received.Type, Color: details.Color.value.ARGB, Icon: details.Icon.value.Path,
+			CoTType: received.Type, Color: details.Color.value.ARGB, Icon: details.Icon.value.Path, IsArchived: details.Archive != nil,
 		}
 	}
 	if strings.HasPrefix(marker.UID, findingUIDPrefix) {
@@ -216,16 +215,20 @@ func (s *session) relayMarker(ctx context.Context, received *event) (err error) 
 	}
 	staleAt, _ := time.Parse(time.RFC3339, received.Stale) // without a valid time, the marker does not go stale
 	marker.StaleAt = staleAt.UTC()
-	return s.relayIfChanged(marker, request)
+	return s.relayIfChanged(ctx, marker, request)
 }
 
-func (s *session) relayIfChanged(marker client.Marker, request message.Request) error {
+func (s *session) relayIfChanged(ctx context.Context, marker client.Marker, request message.Request) error {
 	content, err := client.NewContent(marker)
 	if err != nil || !s.recordRelayed(marker, request) {
 		return err
 	}
 	request.ContentType, request.Body, request.IdempotencyKey = content.ContentType, content.Data, incident.NewOriginKey(s.getDeviceID())
-	s.postMessage(request, "")
+	request, notice := addressLargeMarker(s.handheld.GetRoster(), request)
+	s.postMessage(ctx, request, "")
+	if notice != "" {
+		return s.writeEvent(newNotice("swarmnet-large-"+marker.UID, fmt.Sprintf("%q %s", marker.Name, notice)))
+	}
 	return nil
 }
 

@@ -156,7 +156,10 @@ func (m *mapState) sendAddressEmergencies(sender *fold.Incident, changed, open [
 		if index < len(open) {
 			record := open[index]
 			mayday = &client.Mayday{Text: record.LatestText, Position: record.Position, PositionSource: record.PositionSource}
-			if record.PositionSource == fold.PositionSourceLastKnown {
+			switch record.PositionSource {
+			case client.PositionSourcePairedHandheld:
+				mayday.SenderStart = record.SenderStart
+			case fold.PositionSourceLastKnown:
 				mayday.Text = "The position is the last known one. " + mayday.Text
 			}
 		}

@@ -89,6 +89,9 @@ func (s *session) forwardChat(ctx context.Context, after, last uint64) (cursor u
 func (s *session) writeChat(delivery message.Delivery) error {
 	sender := s.handheld.GetRoster().GetSender(delivery)
 	text, room := describeContent(delivery.Content), s.getRoom(delivery.Channel)
+	if !s.reachesSenderInRoom(sender, delivery.Channel) && text != "" {
+		text, room = "[to team "+delivery.Channel+"] "+text, s.getRoom("")
+	}
 	if text != "" && delivery.Urgent {
 		text = "URGENT: " + text
 	}
@@ -190,7 +193,8 @@ func newMarker(sender roster.Contact, marker *client.Marker, at time.Time) *even
 	if markerType == typeCasevac {
 		setCasevacDetail(&outgoing.Detail, marker)
 	}
-	if isOverdueRequest := markerType == typeCasevac && marker.StaleAt.Before(at); !marker.StaleAt.IsZero() && !isOverdueRequest { // a request is open until it is deleted
+	isKept := markerType == typeCasevac || marker.IsArchived // until it is deleted
+	if !marker.StaleAt.IsZero() && (!isKept || !marker.StaleAt.Before(at)) {
 		outgoing.Stale = formatTime(marker.StaleAt)
 		if marker.StaleAt.Before(at) { // start must not follow stale, and TAK would keep an archived marker
 			outgoing.Start, outgoing.Detail.Archive = outgoing.Stale, nil

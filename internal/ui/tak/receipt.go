@@ -16,6 +16,13 @@ type receiptTracker struct {
 	confirmedBytes uint64
 	checkpoints    []checkpoint
 	cursor         uint64
+	marks          []writtenMark
+}
+
+// writtenMark says that mark was written before the stream offset.
+type writtenMark struct {
+	mark   pendingMark
+	offset uint64
 }
 
 // checkpoint says that the inbox up to cursor was written before the stream offset.
@@ -54,4 +61,21 @@ func (r *receiptTracker) getCursor() uint64 {
 		r.cursor, r.checkpoints = r.checkpoints[0].cursor, r.checkpoints[1:]
 	}
 	return r.cursor
+}
+
+// addMark records that the event of mark was written.
+func (r *receiptTracker) addMark(mark pendingMark) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.marks = append(r.marks[max(0, len(r.marks)+1-maxPendingMarks):], writtenMark{mark, r.contentBytes})
+}
+
+// takeConfirmedMarks returns the marks that the device has confirmed since the previous call.
+func (r *receiptTracker) takeConfirmedMarks() (confirmed []pendingMark) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for ; len(r.marks) > 0 && r.marks[0].offset <= r.confirmedBytes; r.marks = r.marks[1:] {
+		confirmed = append(confirmed, r.marks[0].mark)
+	}
+	return confirmed
 }

@@ -7,24 +7,35 @@ import (
 	"github.com/vuhara/swarmnet/internal/service"
 )
 
-// pendingSend is a message on its way to the handheld's disk.
-type pendingSend struct {
-	result <-chan service.SendResult
-	// chatID is TAK's ID of a direct chat message, which gets a delivery receipt. It is empty otherwise.
-	chatID string
-}
+// pendingSend yields the result of a message on its way to the handheld's disk.
+type pendingSend <-chan service.SendResult
 
 // postMessage does not wait for the disk, so that a burst of markers does not delay an emergency by
-// one sync for each.
-func (s *session) postMessage(request message.Request, chatID string) {
+// one sync for each. chatID is TAK's ID of a direct chat message, which gets a delivery receipt. It is empty otherwise.
+// ctx must outlast the connection, because the next one may get that receipt.
+func (s *session) postMessage(ctx context.Context, request message.Request, chatID string) {
+	var pending pendingSend = s.handheld.Outbox.PostMessage(request)
+	if chatID != "" {
+		posted, forwarded, deviceID := pending, make(chan service.SendResult, 1), s.getDeviceID()
+		pending = forwarded
+		go func() {
+			select {
+			case result := <-posted:
+				if result.Err == nil {
+					s.marks.addMark(ctx, s.handheld, pendingMark{deviceID, chatID, result.Status.ID.String()})
+				}
+				forwarded <- result
+			case <-ctx.Done():
+			}
+		}()
+	}
 	select {
-	case s.sends <- pendingSend{s.handheld.Outbox.PostMessage(request), chatID}:
+	case s.sends <- pending:
 	case <-s.outputDone:
 	}
 }
 
-// confirmSends tells the device about each message that the handheld refused, and about each direct
-// chat message that was delivered.
+// confirmSends tells the device about each message that the handheld refused.
 func (s *session) confirmSends(ctx context.Context) error {
 	for {
 		var pending pendingSend
@@ -35,7 +46,7 @@ func (s *session) confirmSends(ctx context.Context) error {
 			return nil
 		}
 		select {
-		case result = <-pending.result:
+		case result = <-pending:
 		case <-ctx.Done():
 			return nil
 		}
@@ -44,20 +55,6 @@ func (s *session) confirmSends(ctx context.Context) error {
 			if err := s.reportFailure(result.Err); err != nil {
 				return err
 			}
-		} else if pending.chatID != "" {
-			s.receiptWaiters.TryGo(func() error { return s.awaitReceipt(ctx, result.Status.ID, pending.chatID) })
 		}
 	}
-}
-
-func (s *session) awaitReceipt(ctx context.Context, id message.ID, chatID string) error {
-	status, err := s.handheld.AwaitMessage(ctx, id.String(), message.Delivered, receiptTimeout)
-	if err != nil || status.State != message.Delivered {
-		return err
-	}
-	phone := ""
-	if len(status.RecipientPhones) == 1 {
-		phone = status.RecipientPhones[0].Callsign
-	}
-	return s.writeEvent(s.newReceipt(s.handheld.GetRoster().GetPhone(status.Recipients[0], phone), chatID))
 }

@@ -31,8 +31,6 @@ const (
 	slotReservation = time.Minute
 	// cursorName identifies the gateway's position in the handheld's inbox.
 	cursorName = "tak"
-	// maxReceiptWaiters limits the chat messages of one connection that await a delivery receipt.
-	maxReceiptWaiters = 256
 	// maxPendingSends limits the messages of one connection that await the handheld's disk.
 	maxPendingSends = 256
 	// defaultTeamColor is the team of a TAK device on which none was chosen.
@@ -49,6 +47,8 @@ type session struct {
 	alerts         *alertSet
 	findingUIDs    *uidHistory
 	chatFindingIDs *uidHistory
+	deviceReports  *deviceReportList
+	marks          *markList
 	connection     net.Conn
 	logger         *slog.Logger
 
@@ -72,9 +72,8 @@ type session struct {
 	relayed      map[string]relayedContent // by UID
 	relayedMutex sync.Mutex
 
-	sends          chan pendingSend
-	hasSendFailed  atomic.Bool // makes the reader forget what it has relayed
-	receiptWaiters errgroup.Group
+	sends         chan pendingSend
+	hasSendFailed atomic.Bool // makes the reader forget what it has relayed
 
 	// The remaining fields belong to the goroutine that reads the connection.
 	savedCursor atomic.Uint64
@@ -89,7 +88,7 @@ func newSession(g *Gateway, connection net.Conn, socket *countingSocket, logger 
 		announcements: map[string]announcement{}, relayed: map[string]relayedContent{}, refused: map[string]bool{},
 	}
 	s.device.Store(&device{teamColor: defaultTeamColor})
-	s.receiptWaiters.SetLimit(maxReceiptWaiters)
+	s.deviceReports, s.marks = &g.deviceReports, &g.marks
 	return s
 }
 
@@ -127,13 +126,11 @@ func (s *session) serveConnection(gatewayCtx context.Context, recordActivity fun
 			return nil
 		}
 		tasks.Go(func() error { return s.forwardPositions(ctx) })
+		tasks.Go(func() error { return s.forwardMarks(ctx) })
 		return s.forwardMessages(ctx)
 	})
 	err := tasks.Wait()
-	_ = s.receiptWaiters.Wait() // they fail only because the session has ended
-	if s.device.Load().uid != "" {
-		s.handheld.Positions.SetDeviceReport(service.PositionReport{}, 0)
-	}
+	s.deviceReports.removeSession(s)
 	return err
 }
 
@@ -143,6 +140,7 @@ func (s *session) readEvents(ctx context.Context, recordActivity func()) error {
 		received, err := reader.readEvent()
 		if err == nil {
 			s.receipts.recordDeviceEvent()
+			s.marks.removeMarks(s.handheld, s.receipts.takeConfirmedMarks())
 		}
 		s.saveCursor(ctx) // also at the end, because a checkpoint may have followed the event that confirms it
 		if err != nil {

@@ -61,8 +61,12 @@ function listAssignments() {
 
 /** @returns {MapFeature[]} */
 function listMaydays() {
-  return (log.alerts?.maydays ?? []).filter((incident) => isOpen(incident) && incident.address !== state.status.address).map((incident) => (
-    createIncidentFeature(incident, incident, INCIDENT_KINDS.mayday, `MAYDAY ${formatName(incident)}`, () => createIncidentDetails(`MAYDAY ${formatName(incident)}`, incident, incident, incident.text))));
+  return (log.alerts?.maydays ?? []).filter((incident) => isOpen(incident) && incident.address !== state.status.address).flatMap((incident) => {
+    const title = `MAYDAY ${formatName(incident)}`;
+    const feature = createIncidentFeature(incident, incident, INCIDENT_KINDS.mayday, title, () => createIncidentDetails(title, incident, incident, incident.text));
+    const lastFix = incident.position_source === "paired_handheld" && !incident.sender_position && incident.sender_start;
+    return lastFix ? [feature, { ...feature, incident: undefined, position: lastFix, label: `Last fix of ${formatName(incident)}` }] : [feature];
+  });
 }
 
 /** @returns {MapFeature[]} */

@@ -31,7 +31,7 @@ export function fillLegend(id, entries, defaultSymbol = "") {
 }
 
 /** Reports whether the time that TAK has given a marker is over. @param {Incident} incident */
-export const isExpired = ({ marker }) => Date.parse(marker?.stale_at ?? "") < Date.now();
+export const isExpired = ({ marker }) => !marker?.archived && Date.parse(marker?.stale_at ?? "") < Date.now();
 
 export class MissionMap {
   canvas = /** @type {HTMLCanvasElement} */ (getElement("map"));
