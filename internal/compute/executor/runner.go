@@ -54,6 +54,7 @@ type Runner struct {
 	config    RunnerConfig
 	kinds     []string
 	estimator durationEstimator // belongs to the event loop
+	hostLoad  sandbox.HostLoad  // likewise
 	startTime time.Time
 	// decodingShare is the share of a scan that each of its parts repeats. It is measured only in ModeNative.
 	decodingShare float64
@@ -69,7 +70,10 @@ type Runner struct {
 	schedule workmodel.Schedule[*subpart]
 }
 
-var _ job.VerifiableRunner = (*Runner)(nil)
+var (
+	_ job.VerifiableRunner = (*Runner)(nil)
+	_ job.HostMonitor      = (*Runner)(nil)
+)
 
 // NewRunner validates config and returns an idle runner. In ModeNative it first times a scan.
 func NewRunner(config RunnerConfig) (*Runner, error) {
@@ -136,9 +140,14 @@ func (r *Runner) Estimate(kind string, work job.Work, part job.Part) job.Estimat
 func (r *Runner) ResumeIdleWork() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.schedule.AllowsIdleWork = true
-	r.startPieces()
+	if !r.schedule.AllowsIdleWork {
+		r.schedule.AllowsIdleWork = true
+		r.startPieces()
+	}
 }
+
+// IsHostBusy implements job.HostMonitor.
+func (r *Runner) IsHostBusy() bool { return r.hostLoad.IsBusy(r.ListScanProcessIDs) }
 
 // IsStalled implements job.StallReporter.
 func (r *Runner) IsStalled() bool {

@@ -10,3 +10,5 @@ func getExecutablePath() (string, error) { return os.Executable() }
 func isMemoryLimited() bool { return false }
 
 func restrictProcess(uint64) error { return nil }
+
+func readHostSample([]int) hostSample { return hostSample{} }

@@ -47,7 +47,7 @@ func newVerifier(s *scheduler) *verifier {
 	}
 	s.buildID = runner.GetBuildID()
 	v := &verifier{scheduler: s, runner: runner}
-	v.knownScanAt = s.getNow() + knownScanInterval
+	v.knownScanAt, v.busyRepeatAt = s.getNow()+knownScanInterval, s.getNow()-busyRepeatBurst*busyRepeatInterval
 	if cause, isExcluded := ReadExclusion(s.config.Store, exclusionKey); isExcluded {
 		v.setExclusion(cause)
 	}

@@ -99,6 +99,7 @@ type repeatTable struct {
 	// hasSuspectResult reports that a waiting scan is that of an excluded drone. It is computed again at suspectCheckAt.
 	hasSuspectResult bool
 	suspectCheckAt   time.Duration
+	repeatBudget
 }
 
 // handleCheckError acts on the error of an execution that is not a job's own. It may be nil.
@@ -247,21 +248,21 @@ func (v *verifier) trimWaiting() {
 	}
 }
 
-// advanceRepeats gives the processor to one repeat while no job has an open execution, or too many were dropped, or an excluded drone's result waits.
-// Repeats are in no estimate and no load.
+// advanceRepeats gives the processor to one repeat while no job has an open execution and repeatBudget permits it, or too many were dropped,
+// or an excluded drone's result waits. Repeats are in no estimate and no load.
 // An excluded drone still stores inputs as a standby, so it has its neighbors do its repeats.
 func (v *verifier) advanceRepeats(now time.Duration) {
-	for id, scan := range v.recentScans.All() {
-		if now-scan.receivedAt < recentDuration {
-			break
-		}
-		v.recentScans.Delete(id)
-	}
 	if now >= v.suspectCheckAt {
+		for id, scan := range v.recentScans.All() {
+			if now-scan.receivedAt < recentDuration {
+				break
+			}
+			v.recentScans.Delete(id)
+		}
 		v.hasSuspectResult, v.suspectCheckAt = !v.isExcluded && slices.ContainsFunc(v.waiting, v.hasExcludedPartner), now+time.Second
 	}
 	isRequired := v.droppedCount >= maxDroppedRepeats || v.hasSuspectResult
-	if isRequired && v.isRepeatIdle {
+	if isRequired && v.isRepeatIdle || v.mustRepeatYield() {
 		v.requeueRepeat()
 	}
 	switch {
@@ -281,7 +282,7 @@ func (v *verifier) advanceRepeats(now time.Duration) {
 			v.suspectCheckAt = now
 		}
 		v.startRepeat(v.takeWaiting(true), v.getCheckRank())
-	default:
+	case v.admitIdleRepeat(now):
 		v.startRepeat(v.takeWaiting(true), IdleRank)
 	}
 	if len(v.open) == 0 && (v.repeated != nil || len(v.thirdScans) > 0) {

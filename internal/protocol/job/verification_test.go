@@ -19,9 +19,10 @@ var rightOutput = []byte{1, 1}
 // verifiableRunner computes rightOutput, unless getDefect returns an error or a byte to put in its place.
 type verifiableRunner struct {
 	*digestRunner
-	buildID   uint64
-	getDefect func(Task) (byte, error)
-	isEmpty   bool // of each Summary
+	buildID    uint64
+	getDefect  func(Task) (byte, error)
+	isEmpty    bool // of each Summary
+	isHostBusy bool
 }
 
 func newVerifiableRunner(base *digestRunner) *verifiableRunner {
@@ -39,6 +40,7 @@ func newVerifiableRunner(base *digestRunner) *verifiableRunner {
 func (r *verifiableRunner) GetBuildID() uint64             { return r.buildID }
 func (r *verifiableRunner) IsRepeatable(string, Work) bool { return true }
 func (r *verifiableRunner) ResumeIdleWork()                {}
+func (r *verifiableRunner) IsHostBusy() bool               { return r.isHostBusy }
 
 func (r *verifiableRunner) Summarize(_ string, output []byte) Summary {
 	return Summary{Digest: ComputeDigest(output), IsEmpty: r.isEmpty}
