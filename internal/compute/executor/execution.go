@@ -27,9 +27,10 @@ type execution struct {
 	cancel  context.CancelFunc
 	done    func(output []byte, err error)
 	defect  workmodel.Defect
-	// rowCounter belongs to the event loop.
-	rowCounter RowCounter
-	subparts   []*subpart
+	// rowCounter and advancedBytes, the argument of the latest Advance, belong to the event loop.
+	rowCounter    RowCounter
+	advancedBytes int
+	subparts      []*subpart
 
 	// The runner's mutex guards these.
 	progress         workmodel.Subparts
@@ -58,7 +59,7 @@ func (s *subpart) GetProgress() *workmodel.Progress { return s.own }
 
 // Start implements job.Runner. The caller must not modify the available part of the input, even after Stop.
 func (r *Runner) Start(task job.Task, done func(output []byte, err error)) job.Execution {
-	e := &execution{runner: r, task: task, done: done, progress: workmodel.DivideTask(task)}
+	e := &execution{runner: r, task: task, done: done, advancedBytes: -1, progress: workmodel.DivideTask(task)}
 	if r.config.DrawDefect != nil {
 		e.defect = r.config.DrawDefect()
 	}
@@ -99,6 +100,10 @@ func (e *execution) newSubpart(progress *workmodel.Progress) *subpart {
 func (e *execution) isIncremental() bool { return detectors[e.task.Kind].isIncremental }
 
 func (e *execution) Advance(availableBytes int) {
+	if availableBytes == e.advancedBytes { // most ticks bring this execution nothing
+		return
+	}
+	e.advancedBytes = availableBytes
 	r, rowCount := e.runner, e.rowCounter.CountArrivedRows(&e.task, availableBytes)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -45,11 +45,15 @@ func ServeIfChild(role string, handler Handler) {
 	// A terminal or a service manager signals the parent too, which may still have jobs to finish.
 	signal.Ignore(syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP)
 	debug.SetMemoryLimit(int64(memoryBytes / 3))
+	coarsenTimers()
 	err = errors.Join(restrictProcess(uint64(memoryBytes)), syscall.SetNonblock(syscall.Stdin, true))
 	if err == nil {
 		s := &server{handler: handler, connection: os.NewFile(uintptr(syscall.Stdin), "parent"), idleTimer: time.AfterFunc(idleDelay, debug.FreeOSMemory)}
 		ballast := make([]byte, ballastBytes)
-		err = s.serveRequests()
+		// An init function is locked to its thread, so each step would switch between two threads.
+		ended := make(chan error)
+		go func() { ended <- s.serveRequests() }()
+		err = <-ended
 		runtime.KeepAlive(ballast)
 	}
 	fmt.Fprintln(os.Stderr, err)

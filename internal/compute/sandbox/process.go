@@ -29,6 +29,8 @@ const (
 	// cancelTimeout is how long a canceled step may continue before the child is killed.
 	cancelTimeout = 500 * time.Millisecond
 	pollInterval  = 100 * time.Millisecond
+	// sendBufferBytes takes a standard input in one write. The kernel may grant less.
+	sendBufferBytes = 1 << 20
 )
 
 // command precedes RequestBytes of request and DataBytes of input. The child answers each step once,
@@ -147,7 +149,8 @@ func openSocketPair() (parentEnd, childEnd *os.File, err error) {
 	for _, descriptor := range descriptors {
 		syscall.CloseOnExec(descriptor)
 	}
-	_ = syscall.SetNonblock(descriptors[0], true) // cannot fail on an open descriptor
+	_ = syscall.SetNonblock(descriptors[0], true)                                                     // cannot fail on an open descriptor
+	_ = syscall.SetsockoptInt(descriptors[0], syscall.SOL_SOCKET, syscall.SO_SNDBUF, sendBufferBytes) // a smaller one costs only wake-ups
 	return os.NewFile(uintptr(descriptors[0]), "sandbox"), os.NewFile(uintptr(descriptors[1]), "parent"), nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"syscall"
+	"time"
 )
 
 // getExecutablePath names the running program even after an upgrade has replaced its file.
@@ -22,6 +23,13 @@ func restrictProcess(memoryBytes uint64) error {
 	err := syscall.Getrlimit(syscall.RLIMIT_DATA, &limit)
 	limit.Cur = min(limit.Cur, memoryBytes)
 	return errors.Join(err, syscall.Setrlimit(syscall.RLIMIT_DATA, &limit))
+}
+
+// coarsenTimers lets every sleep of this process end up to 2 ms late. After each wake-up of the process, the runtime's
+// monitor thread would otherwise run 50 times at intervals of 20 µs.
+func coarsenTimers() {
+	const slack = 2 * time.Millisecond
+	_, _, _ = syscall.AllThreadsSyscall(syscall.SYS_PRCTL, syscall.PR_SET_TIMERSLACK, uintptr(slack), 0) // fails with cgo, which costs only time
 }
 
 // isMemoryLimited is false under the race detector, which maps far more than the heap.

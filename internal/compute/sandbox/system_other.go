@@ -12,3 +12,5 @@ func isMemoryLimited() bool { return false }
 func restrictProcess(uint64) error { return nil }
 
 func readHostSample([]int) hostSample { return hostSample{} }
+
+func coarsenTimers() {}
