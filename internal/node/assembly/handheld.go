@@ -3,6 +3,7 @@ package assembly
 import (
 	"time"
 
+	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/identity"
 	"github.com/vuhara/swarmnet/internal/protocol/attachment"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
@@ -58,6 +59,7 @@ func NewHandheld(config Config) (*Handheld, error) {
 	})
 	n.Messages, err = message.NewEndpoint(message.EndpointConfig{
 		Environment: environment, Network: n.Router, Keyring: config.Keyring, Store: config.Store, Tuning: config.Tuning.Message,
+		PriorityContentType: client.ContentTypeSurvivor,
 	})
 	return n, err
 }

@@ -25,18 +25,21 @@ type pendingSubmission struct {
 	queuedAt, arrivedAt time.Duration
 	isFromSharedChannel bool
 	isReported          bool // its sender knows that it waits
+	hasPriority         bool // it is a priority message, or the predecessor of one
 }
 
 // admissionQueue holds a drone's ordinary submissions until its flowWindow and their recipient's credit admit them.
 type admissionQueue struct {
-	waiting      map[string]*pendingSubmission                  // by item ID
-	senders      ordered.Map[mesh.NodeID, []*pendingSubmission] // the same, in turn
-	waitingBytes int
-	isBacklogged bool // a submission of a sender without a lag had waited for its getReportDelay at the latest review
-	admitted     ordered.Map[ID, *admission]
-	recipients   ordered.Map[mesh.NodeID, *recipientCredit]
-	reviewTimer  timer.Timer
-	admitTimer   timer.Timer
+	waiting       map[string]*pendingSubmission                  // by item ID
+	senders       ordered.Map[mesh.NodeID, []*pendingSubmission] // the same, in turn
+	priority      ordered.Map[string, *pendingSubmission]        // those of waiting that have priority
+	priorityCount int                                            // of the admissions with a priority slot
+	waitingBytes  int
+	isBacklogged  bool // a submission of a sender without a lag had waited for its getReportDelay at the latest review
+	admitted      ordered.Map[ID, *admission]
+	recipients    ordered.Map[mesh.NodeID, *recipientCredit]
+	reviewTimer   timer.Timer
+	admitTimer    timer.Timer
 }
 
 // admission lasts until the receipt or its timeout.
@@ -44,6 +47,7 @@ type admission struct {
 	recipient             mesh.NodeID // 0 if there are several
 	arrivedAt, admittedAt time.Duration
 	isInWindow            bool
+	hasPrioritySlot       bool // in place of isInWindow
 	isFromLaggingSender   bool // it counts in the window of laggingSenders too
 	isOverdue             bool
 	roundTripCount        int  // that its delivery takes
@@ -63,12 +67,15 @@ func (c *Custodian) queueSubmission(s *pendingSubmission) {
 		c.reportSlowCopy(s.envelope.id)
 	case c.custody.CheckAdmission(s.item, len(s.item.Body)) != nil: // it gets a refusal
 		c.acceptSubmission(s)
-	case len(q.waiting) == 0 && c.flow.getDelay(s.arrivedAt) == 0 && c.lagging.getDelay(sender, s.arrivedAt) == 0 && c.hasRecipientCredit(s):
+	case c.hasPrioritySlot(s) || len(q.waiting) == 0 && c.flow.getDelay(s.arrivedAt) == 0 && c.lagging.getDelay(sender, s.arrivedAt) == 0 && c.hasRecipientCredit(s):
 		c.admitSubmission(s)
 	case q.waitingBytes+len(s.item.Body) <= maxWaitingBytes:
 		c.Counters["message_submissions_waiting"]++
 		q.senders.Set(sender, append(q.senders.Get(sender), s))
 		q.waiting[s.item.ID], q.waitingBytes = s, q.waitingBytes+len(s.item.Body)
+		if s.hasPriority {
+			q.priority.Set(s.item.ID, s)
+		}
 		c.timers.ScheduleWithin(&q.admitTimer, 0)
 	default:
 		c.cancelWait(s)
@@ -109,6 +116,7 @@ func (q *admissionQueue) removeWaiting(itemID string) {
 		return
 	}
 	delete(q.waiting, itemID)
+	q.priority.Delete(itemID)
 	q.waitingBytes -= len(s.item.Body)
 	if rest := deleteElement(q.senders.Get(s.item.Origin), 0, s); len(rest) > 0 {
 		q.senders.Set(s.item.Origin, rest)
@@ -128,12 +136,25 @@ func (c *Custodian) admitSubmission(s *pendingSubmission) {
 	if id, now := s.envelope.id, c.Clock.Now(); c.held[id] == nil { // it is refused, or lacks a predecessor
 		c.cancelWait(s)
 	} else if !c.queue.admitted.Has(id) {
-		isLagging := c.lagging.hasSender(s.item.Origin)
-		c.queue.admitted.Set(id, &admission{recipient: s.item.Destination, arrivedAt: s.arrivedAt, admittedAt: now, isInWindow: true, isFromLaggingSender: isLagging, roundTripCount: countRoundTrips(s.item)})
+		admitted := &admission{recipient: s.item.Destination, arrivedAt: s.arrivedAt, admittedAt: now, roundTripCount: countRoundTrips(s.item)}
+		c.queue.admitted.Set(id, admitted)
+		c.enterWindow(admitted, s)
 		c.queue.countAdmitted(s.item.Destination, 1)
-		if c.flow.beginMessage(now); isLagging {
-			c.lagging.window.beginMessage(now)
+		for _, t := range c.held[id].tasks {
+			t.hasPriority = s.hasPriority
 		}
+	}
+}
+
+// enterWindow charges admitted, which is the admission of s, to a priority slot or else to the window.
+func (c *Custodian) enterWindow(admitted *admission, s *pendingSubmission) {
+	if admitted.hasPrioritySlot = c.hasPrioritySlot(s); admitted.hasPrioritySlot {
+		c.queue.priorityCount++
+		return
+	}
+	admitted.isInWindow, admitted.isFromLaggingSender = true, c.lagging.hasSender(s.item.Origin)
+	if c.flow.beginMessage(admitted.admittedAt); admitted.isFromLaggingSender {
+		c.lagging.window.beginMessage(admitted.admittedAt)
 	}
 }
 
@@ -155,6 +176,7 @@ func (c *Custodian) admitPredecessors(s *pendingSubmission) {
 	c.queue.removeWaiting(s.item.ID) // s may be an escalated form of it
 	for _, id := range s.item.Predecessors {
 		if earlier := c.queue.waiting[id]; earlier != nil {
+			earlier.hasPriority = earlier.hasPriority || s.hasPriority
 			c.admitSubmission(earlier)
 		}
 	}
@@ -162,6 +184,7 @@ func (c *Custodian) admitPredecessors(s *pendingSubmission) {
 
 // admitWaiting fills the window with one submission of each sender in turn.
 func (c *Custodian) admitWaiting() {
+	c.admitPriority()
 	q := &c.queue
 	for blockedCount := 0; blockedCount < q.senders.Len(); {
 		if delay := c.flow.getDelay(c.Clock.Now()); delay > 0 {
@@ -193,6 +216,10 @@ func (q *admissionQueue) takeTurn() []*pendingSubmission {
 
 // leaveWindow takes the message of admitted out of the window, if it still counts there.
 func (c *Custodian) leaveWindow(admitted *admission) {
+	if admitted != nil && admitted.hasPrioritySlot {
+		admitted.hasPrioritySlot = false
+		c.queue.priorityCount--
+	}
 	if now := c.Clock.Now(); admitted != nil && admitted.isInWindow {
 		admitted.isInWindow = false
 		if c.flow.endMessage(now, now-admitted.admittedAt); admitted.isFromLaggingSender {

@@ -5,7 +5,6 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/wire"
-	"github.com/vuhara/swarmnet/internal/identity"
 	"github.com/vuhara/swarmnet/internal/protocol/allhands"
 )
 
@@ -42,8 +41,7 @@ func (s *sender) needsLink(m *outgoing, index int) bool {
 	if !m.isAllHands() || m.recipients[index] == s.Self.ID {
 		return true
 	}
-	certificate, _ := s.keyring.GetCertificate(m.recipients[index])
-	return m.Urgent && certificate.Role == identity.RoleCommandPost
+	return m.Urgent && s.isCommandPost(m.recipients[index])
 }
 
 func (m *outgoing) countUndelivered() (count int) {

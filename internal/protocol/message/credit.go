@@ -62,7 +62,7 @@ func (s *sender) takeGrant(drone mesh.NodeID, grant creditGrant) {
 
 // expectsWait reports whether m, which is being submitted, will wait at its drone.
 func (s *sender) expectsWait(m *outgoing) bool {
-	return m.queue == &s.uplink.ordinary && m.custodian == s.uplink.backloggedDrone && s.Clock.Now()-s.uplink.waitedAt < congestionMemory
+	return m.queue == &s.uplink.ordinary && !m.hasPriority && m.custodian == s.uplink.backloggedDrone && s.Clock.Now()-s.uplink.waitedAt < congestionMemory
 }
 
 // handleWait takes a drone's report that the submission of the message id waits there, or with a credit of 0 that it no longer does.
@@ -87,9 +87,13 @@ func (s *sender) beginWait(m *outgoing) {
 	}
 }
 
-// hasCredit reports whether an ordinary message may be submitted now.
-func (s *sender) hasCredit() bool {
-	if s.uplink.inFlightCount >= s.uplink.credit {
+// hasCredit reports whether m, which is not urgent, may be submitted now.
+func (s *sender) hasCredit(m *outgoing) bool {
+	credit := s.uplink.credit
+	if m.hasPriority {
+		credit += priorityCredit
+	}
+	if s.uplink.inFlightCount >= credit {
 		s.Counters["message_throttled"]++
 		return false // the end of a flight resumes the submissions
 	}
@@ -131,7 +135,7 @@ func (q *admissionQueue) expireCredits(now time.Duration) {
 
 func (c *Custodian) hasRecipientCredit(s *pendingSubmission) bool {
 	known := c.queue.recipients.Get(s.item.Destination)
-	return known == nil || known.credit == 0 || known.admittedCount < known.credit
+	return known == nil || known.credit == 0 || known.admittedCount < known.credit || s.hasPriority && known.admittedCount < known.credit+priorityRecipientCredit
 }
 
 // handleFeedback takes that of a receipt. A credit lapses with the receipts, so that the messages to a recipient that has left get stored.

@@ -173,7 +173,7 @@ func (c *Custodian) handleSubmit(sender mesh.NodeID, reader *wire.Reader) {
 	}
 	submitted := &pendingSubmission{
 		envelope: e, item: &item, queuedAt: c.Clock.Now() - min(waitTime, maxOfferAge), arrivedAt: c.Clock.Now(),
-		isFromSharedChannel: flags&submitIsShared != 0, isReported: flags&submitExpectsWait != 0,
+		isFromSharedChannel: flags&submitIsShared != 0, isReported: flags&submitExpectsWait != 0, hasPriority: flags&submitHasPriority != 0,
 	}
 	if e.urgent {
 		c.acceptSubmission(submitted)

@@ -38,6 +38,7 @@ const (
 const (
 	submitIsShared    = 1 << iota // it is ordinary, and from a shared channel
 	submitExpectsWait             // see creditGrant.isBacklogged
+	submitHasPriority             // see priority.go; an earlier release ignores it
 )
 
 // verdict is what a reply says of a message.

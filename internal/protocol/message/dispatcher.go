@@ -159,7 +159,7 @@ func (t *destination) serveStream(stream, due []*task) []*task {
 func (t *task) isDeferred() bool {
 	target := t.destination
 	now, self := target.Clock.Now(), target.Self.ID
-	return !t.isUrgent && (t.isBackup || self.IsHandheld() && t.recipient != self) && t.dueAt <= now && now-t.dueAt < target.Deferral
+	return !t.isUrgent && !t.hasPriority && (t.isBackup || self.IsHandheld() && t.recipient != self) && t.dueAt <= now && now-t.dueAt < target.Deferral
 }
 
 // announceTasks sends the summaries of tasks to receiver, which is their recipient or a ferry.

@@ -22,6 +22,8 @@ type EndpointConfig struct {
 	Keyring     *identity.Keyring
 	Store       store.Store
 	Tuning      Tuning
+	// PriorityContentType selects the messages that rank between the urgent and the ordinary ones. Empty selects none.
+	PriorityContentType string
 }
 
 // Endpoint is a handheld's outbox and inbox. All methods and observers run on the event loop.
@@ -58,6 +60,7 @@ func NewEndpoint(config EndpointConfig) (*Endpoint, error) {
 	e := &Endpoint{port: p, outbox: sent, inbox: received, sender: newSender(p, sent, received), receiver: newReceiver(p, received), reclaimedAt: p.Clock.Now()}
 	p.log = allhands.NewEndpoint(allhands.EndpointConfig{Environment: config.Environment, Network: config.Network, Inbox: e.receiver, Outbox: e.sender})
 	p.courier = courier.NewEndpoint(courier.Config{Environment: config.Environment, Network: config.Network, Keyring: config.Keyring, Store: config.Store, Messages: (*courierMessages)(e)})
+	e.sender.priorityContentType = config.PriorityContentType
 	e.sender.startRecovered()
 	config.Network.Handle(mesh.ProtocolAllHands, func(origin mesh.Peer, payload []byte) {
 		if !e.isRevoked() {

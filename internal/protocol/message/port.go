@@ -40,6 +40,7 @@ type port struct {
 	buffer          wire.Buffer
 	path            pathEstimate
 	feedback        feedbackDelay
+	priorityBudget  leakyBucket // see takePriorityBudget
 	revocationCount int
 	// pathsCongestedAt is by a drone's flowWindow, on a contended mesh.
 	pathsCongestedAt, congestionReviewAt time.Duration

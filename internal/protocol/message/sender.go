@@ -11,10 +11,11 @@ import (
 
 // transmission is the sender's volatile state of an open message.
 type transmission struct {
-	links    []*link // of the undelivered recipients, ascending
-	isUrgent bool    // urgent itself, or escalated by a later urgent message
-	queuedAt time.Duration
-	envelope *envelope
+	links       []*link // of the undelivered recipients, ascending
+	isUrgent    bool    // urgent itself, or escalated by a later urgent message
+	hasPriority bool    // see priority.go
+	queuedAt    time.Duration
+	envelope    *envelope
 	submission
 	receiptQuery
 	logState
@@ -42,6 +43,8 @@ type sender struct {
 	buildRepeatBody RepeatBuilder
 	receiptFloodAt  time.Duration // before which queryCustodian does not flood
 	directAt        time.Duration // of the next pass of deliverDirectly
+
+	priorityContentType string // see EndpointConfig
 }
 
 func newSender(p *port, box *outbox, received *inbox) *sender {
@@ -105,6 +108,7 @@ func (s *sender) startMessage(m *outgoing) {
 		}
 	}
 	s.followPredecessors(m)
+	s.startPriority(m)
 	if m.countUndelivered() == 0 {
 		s.timers.ScheduleAfter(&m.progressTimer, 0)
 	}

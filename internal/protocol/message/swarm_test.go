@@ -143,7 +143,8 @@ func (s *swarm) startHandheld(node *harness.Node) *testHandheld {
 	keyring, err := s.mission.NewKeyring(id)
 	require.NoError(s.t, err)
 	store.StartRun(node.Environment, node.Store)
-	endpoint, err := NewEndpoint(EndpointConfig{Environment: node.Environment, Network: floodingNetwork{node.Network, id, s}, Keyring: keyring, Store: node.Store, Tuning: s.tuning})
+	endpoint, err := NewEndpoint(EndpointConfig{Environment: node.Environment, Network: floodingNetwork{node.Network, id, s}, Keyring: keyring, Store: node.Store, Tuning: s.tuning,
+		PriorityContentType: priorityContentType})
 	require.NoError(s.t, err)
 	endpoint.SetRepeatBuilder(func(original Status) []byte { return buildRepeatedMayday().BuildRepeatBody(original.ID) })
 	endpoint.SetLossNoticeBuilder(func(lost Status, recipient mesh.NodeID) (Request, bool) {

@@ -32,6 +32,7 @@ type task struct {
 	recipient    mesh.NodeID
 	isUrgent     bool
 	isMayday     bool
+	hasPriority  bool // see priority.go
 	isBackup     bool // another node is responsible, so even the first attempt is repeated work
 	id           ID
 	sizeBytes    int
@@ -156,7 +157,7 @@ func (t *task) transmitMessage(isUrgent bool) {
 	target, e := t.destination, t.payload.getEnvelope()
 	if e != nil {
 		target.Counters["message_transmissions"]++
-		target.sendDatagram(target.id, isUrgent, e.appendDelivery(target.addFeedbackTimeout(t.payload.getOffer()).appendTo(target.beginDatagram(kindDeliver)), target.id).Byte(0))
+		target.sendDatagram(target.id, isUrgent || t.hasPriority && target.takePriorityBudget(t.sizeBytes), e.appendDelivery(target.addFeedbackTimeout(t.payload.getOffer()).appendTo(target.beginDatagram(kindDeliver)), target.id).Byte(0))
 	}
 	t.recordAttempt()
 }

@@ -3,8 +3,6 @@ package message
 import (
 	"slices"
 	"time"
-
-	"github.com/vuhara/swarmnet/internal/identity"
 )
 
 // minUnansweredAge is the time within which an urgent message reaches any recipient in the sender's partition.
@@ -26,7 +24,7 @@ func (e *Endpoint) FindUnanswered() (age time.Duration, lacksMaydayReceipt bool)
 // awaitsAllPosts reports whether m is addressed to a command post, and no post has it.
 func (e *Endpoint) awaitsAllPosts(m *outgoing) (hasPost bool) {
 	for index, recipient := range m.recipients {
-		if certificate, _ := e.port.keyring.GetCertificate(recipient); certificate.Role == identity.RoleCommandPost {
+		if e.port.isCommandPost(recipient) {
 			if m.delivered.Has(index) {
 				return false
 			}

@@ -104,7 +104,7 @@ func (s *sender) advanceSubmission(m *outgoing) {
 		if m.isUrgent {
 			m.queue = &s.uplink.urgent
 		}
-		m.element = m.queue.waiting.PushBack(m)
+		s.enqueueSubmission(m)
 		if m.isRepeat() && m.isSmallAndUrgent() {
 			m.queue.waiting.MoveToFront(m.element) // the predecessors of its original may fill the window
 		}
@@ -143,14 +143,14 @@ func (s *sender) submitWaiting() {
 	for _, queue := range []*submissionQueue{&s.uplink.urgent, &s.uplink.ordinary} {
 		for queue.waiting.Len() > 0 {
 			m := queue.waiting.Front().Value.(*outgoing)
-			if (!m.isSmallAndUrgent() || queue.load >= queue.maxLoad+1) && !queue.isOpen(&s.uplink.timer) {
+			if (!m.isSmallAndUrgent() && (!m.hasPriority || m.isUrgent) || queue.load >= queue.maxLoad+1) && !queue.isOpen(&s.uplink.timer) {
 				break
 			}
 			if !m.isUrgent && !s.runs.isRunSettled() {
 				s.timers.ScheduleWithin(&s.uplink.timer, mesh.TickInterval)
 				break
 			}
-			if !m.isUrgent && !s.hasCredit() {
+			if !m.isUrgent && !s.hasCredit(m) {
 				break
 			}
 			if !s.submitMessage(m) {
@@ -188,12 +188,13 @@ func (s *sender) submitMessage(m *outgoing) bool {
 	}
 	m.allowsPostponement = !m.isUrgent && s.network.GetChannel(m.custodian).ID != 0
 	expectsWait := s.expectsWait(m)
-	flags := encodeFlag(m.allowsPostponement, submitIsShared) | encodeFlag(expectsWait, submitExpectsWait)
+	flags := encodeFlag(m.allowsPostponement, submitIsShared) | encodeFlag(expectsWait, submitExpectsWait) | encodeFlag(m.hasPriority, submitHasPriority)
 	datagram := s.beginDatagram(kindSubmit).Duration(s.GetSustainedLag()).Duration(s.Clock.Now() - m.queuedAt).Byte(flags).Size(len(predecessors))
 	for _, earlier := range predecessors {
 		datagram = appendID(datagram, earlier.id)
 	}
-	isUrgent := m.isUrgent && fitsUrgentClass(len(m.Body))
+	// A priority message must not overtake a predecessor in the link's ordinary queue, which the drone would not know to admit.
+	isUrgent := m.isUrgent && fitsUrgentClass(len(m.Body)) || m.hasPriority && len(predecessors) == 0 && s.takePriorityBudget(m.getChargeBytes())
 	if !s.sendDatagram(m.custodian, isUrgent, s.getEnvelope(m).appendTo(datagram)) && s.hasQueue(m.custodian, isUrgent) {
 		return false
 	}
