@@ -132,7 +132,7 @@ func TestAnotherTeamsMessageIsDirectChat(t *testing.T) {
 	_, err := swarm.Connect(inprocess.Alpha2).SendMessage(t.Context(), client.MessageRequest{To: []string{"Bravo", inprocess.Alpha1}, Content: client.Content{Text: "question"}})
 	require.NoError(t, err)
 	received := device.expectEvent(typeChat).Detail
-	require.Equal(t, []string{"first", "[to team Bravo] question"}, []string{received.Chat.ID, received.Remarks.value.Text})
+	require.Equal(t, []string{"first", "question"}, []string{received.Chat.ID, received.Remarks.value.Text})
 }
 
 func TestLargeMarkerOfAPostReachesAllHands(t *testing.T) {

@@ -89,8 +89,8 @@ func (s *session) forwardChat(ctx context.Context, after, last uint64) (cursor u
 func (s *session) writeChat(delivery message.Delivery) error {
 	sender := s.handheld.GetRoster().GetSender(delivery)
 	text, room := describeContent(delivery.Content), s.getRoom(delivery.Channel)
-	if !s.reachesSenderInRoom(sender, delivery.Channel) && text != "" {
-		text, room = "[to team "+delivery.Channel+"] "+text, s.getRoom("")
+	if !s.reachesSenderInRoom(sender, delivery.Channel) {
+		room = s.getRoom("")
 	}
 	if text != "" && delivery.Urgent {
 		text = "URGENT: " + text
