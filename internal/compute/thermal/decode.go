@@ -57,6 +57,8 @@ type File struct {
 	Width, Height int
 	// Pages has at least one element.
 	Pages []Page
+	// LacksThumbnail is set if the file ends before the end of a thumbnail that its first image lists.
+	LacksThumbnail bool
 
 	// isTruncated is set if the last image lacks its end, even if its pages can be decoded.
 	isTruncated bool

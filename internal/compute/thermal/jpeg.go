@@ -66,9 +66,9 @@ func openJPEG(data []byte) (*File, int, error) {
 		file.addSegment(segment)
 	}
 	opened, err := file.listPages()
-	thumbnailBytes := file.measureThumbnails(data[length:])
+	thumbnailBytes, isComplete := file.measureThumbnails(data[length:])
 	if err == nil {
-		opened.isTruncated, opened.thumbnailBytes = !file.hasEndMarker(), thumbnailBytes
+		opened.isTruncated, opened.thumbnailBytes, opened.LacksThumbnail = !file.hasEndMarker(), thumbnailBytes, !isComplete
 	}
 	return opened, length + thumbnailBytes, err
 }
@@ -78,16 +78,22 @@ func (f *jpegFile) hasEndMarker() bool {
 }
 
 // measureThumbnails returns the length of the images at the start of rest that the file lists as its thumbnails.
-func (f *jpegFile) measureThumbnails(rest []byte) (length int) {
+// isComplete is false if rest ends before the end of one.
+func (f *jpegFile) measureThumbnails(rest []byte) (length int, isComplete bool) {
 	const maxPaddingBytes = 64
 	if f.pictureIndex == nil {
-		return 0
+		return 0, true
 	}
 	_, entries := f.pictureIndex.getField(tagMPFEntries)
+	isComplete = true
 	for order := f.pictureIndex.order; len(entries) >= 2*mpfEntryBytes; {
 		entries = entries[mpfEntryBytes:]
 		start := length + format{signature: jpegSignature, isStart: jpegrows.IsImageStart}.findStart(rest[length:])
-		if start == len(rest) || byte(order.Uint32(entries)>>16) != mpfClassThumbnail {
+		if byte(order.Uint32(entries)>>16) != mpfClassThumbnail {
+			break
+		}
+		isComplete = int64(order.Uint32(entries[4:])) <= int64(len(rest)-start)
+		if start == len(rest) {
 			break
 		}
 		// An editor may have removed the thumbnail and kept its entry.
@@ -97,7 +103,7 @@ func (f *jpegFile) measureThumbnails(rest []byte) (length int) {
 		}
 		length = start + imageBytes
 	}
-	return length
+	return length, isComplete
 }
 
 func (f *jpegFile) listPages() (*File, error) {

@@ -28,6 +28,9 @@ const (
 	maxSegmentPixelCount = 7 << 20
 	// maxPartialBytes is the longest segment of a JPEG file. The images that a truncated one embeds look like further frames.
 	maxPartialBytes = 64 << 10
+	// thumbnailTimeout is how long a photo waits for its thumbnail. Its report has the digest of the whole file, by which
+	// the command post recognizes a later scan of the card.
+	thumbnailTimeout = 10 * time.Second
 	// coarseTimeResolution is that of the modification times on a FAT card.
 	coarseTimeResolution = 2 * time.Second
 )
@@ -63,6 +66,7 @@ type storedImage struct {
 	pages                 []thermal.Page // nil if it is unreadable
 	// isComplete describes the image itself. isIntact also requires that no remains of another one follow it.
 	isComplete, isIntact bool
+	lacksThumbnail       bool // set only for the first image of a file
 	pageDigests          []Digest
 }
 
@@ -117,6 +121,10 @@ func (p recordingProgress) listSegmentImages(ctx context.Context, window []byte,
 		if isTIFF && len(images) == 0 && err == nil {
 			image.pageDigests = computePageDigests(ctx, file.Pages)
 		}
+		if len(images) == 0 && p.offset == 0 { // a truncated thumbnail is no part of imageRange
+			whole, err := thermal.Open(window)
+			image.lacksThumbnail = err == nil && whole.LacksThumbnail
+		}
 		images = append(images, image)
 	}
 	return images, ctx.Err()
@@ -137,6 +145,10 @@ func computePageDigests(ctx context.Context, pages []thermal.Page) (digests []Di
 
 // countReady returns the number of images that need not wait for the camera. A damaged one before the end of window never heals.
 func (f *watchedFile) countReady(window []byte, images []storedImage) int {
+	if timeoutAt := f.listedAt.Add(thumbnailTimeout); !f.isRecording() && images[0].lacksThumbnail && time.Now().Before(timeoutAt) {
+		f.retryAt, f.isIncomplete = timeoutAt, true
+		return 0
+	}
 	timeoutAt := f.listedAt.Add(batch.IncompleteTimeout)
 	index := slices.IndexFunc(images, func(image storedImage) bool { return !image.isComplete && len(window)-image.Next < maxPartialBytes })
 	if index < 0 || time.Now().After(timeoutAt) {
@@ -227,11 +239,14 @@ func (d *Directory) describeSegment(file *watchedFile, window []byte, images []s
 	return segment
 }
 
+func (f *watchedFile) isRecording() bool {
+	return slices.Contains([]string{".mjpg", ".mjpeg", ".seq"}, strings.ToLower(filepath.Ext(f.path)))
+}
+
 // countExposures counts data outside every image as a lost frame only in a recording. In a photo it is the vendor's.
 func (f *watchedFile) countExposures(pages []thermal.Page) (count int) {
-	isRecording := slices.Contains([]string{".mjpg", ".mjpeg", ".seq"}, strings.ToLower(filepath.Ext(f.path)))
 	for _, page := range pages {
-		if !page.IsExtraBand && (isRecording || !page.IsUnreadData) {
+		if !page.IsExtraBand && (f.isRecording() || !page.IsUnreadData) {
 			count++
 		}
 	}

@@ -235,6 +235,12 @@ func TestRadiometricJPEGIsSubmittedOnceWhereverItsWriterStalls(t *testing.T) {
 		require.NoError(t, c.pollDirectory(0))
 	}
 	require.Equal(t, 1, len(c.requests))
+	require.True(t, bytes.Equal(whole, c.joinInputs()), "the report has the digest of a part of the file")
+
+	c = newTestCamera(t)
+	c.writeFile("stripped.jpg", image, time.Now())
+	require.NoError(t, c.pollDirectory(thumbnailTimeout))
+	require.Equal(t, 1, len(c.requests), "a thumbnail that never comes delays the scan for good")
 }
 
 func TestFileThatIsNotScannedIsAFaultUntilItIsRemoved(t *testing.T) {

@@ -154,13 +154,16 @@ func (g *group) addMember(added *member) {
 }
 
 // foldSightings takes the sightings in the order of their sending. Each joins the finding of its action or else the first that
-// accepts it, so its finding depends only on earlier sightings.
+// accepts it, so its finding depends only on earlier sightings, and on those of its image.
 func (f *folder) foldSightings(roots []*event.Record) (incidents []*Incident) {
 	slices.SortFunc(roots, func(a, b *event.Record) int { return cmp.Or(a.SentAt.Compare(b.SentAt), event.CompareIDs(a.ID, b.ID)) })
 	var groups []*group
 	byLink := map[message.ID]*group{}
-	for _, root := range roots {
-		added := f.newMember(root)
+	members := make([]*member, len(roots))
+	for index, root := range roots {
+		members[index] = f.newMember(root)
+	}
+	for _, added := range deferRescans(members) {
 		joined := byLink[added.linkID]
 		for index := 0; joined == nil && index < len(groups); index++ {
 			if groups[index].accepts(added) {

@@ -13,7 +13,6 @@ import (
 	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/mission/incident"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 )
 
 func TestIncidentHasEveryPersonThatAScanCanList(t *testing.T) {
@@ -29,8 +28,7 @@ func TestIncidentHasEveryPersonThatAScanCanList(t *testing.T) {
 	require.Equal(t, 2, strings.Count(export, "[1,24.9]"))
 }
 
-func TestKnownIssueSlowClockReopensADismissedImage(t *testing.T) {
-	knownissue.Expect(t, "a sighting joins the closed finding of its image only if it was sent later by its own clock")
+func TestSlowClockDoesNotReopenADismissedImage(t *testing.T) {
 	p := newCommandPost(t, false)
 	report := client.SurvivorReport{JobID: "a", ImageDigest: "same", DetectionCount: 1}
 	id := p.receiveMessage(1, client.ContentTypeSurvivor, report)
@@ -43,5 +41,7 @@ func TestKnownIssueSlowClockReopensADismissedImage(t *testing.T) {
 		SentAt: testTime.Add(-time.Minute), ReceivedAt: testTime,
 	})
 	p.deleteInbox()
-	require.Len(t, p.listIncidents(""), 1)
+	incidents := p.listIncidents("")
+	require.Len(t, incidents, 1)
+	require.Equal(t, []any{id, client.ResponseClosed, 2}, []any{incidents[0].ID, incidents[0].Status, len(incidents[0].Sightings)})
 }
