@@ -110,6 +110,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [The trials that failed after the redesigns](failed-trials.md)
 - [One repair path: set reconciliation](setsync.md)
 - [A new all-hands key at each revocation](key-rotation.md)
+- [A revocation at the peak load](key-broadcast.md)
 - [Telemetry: one unicast report per drone, paced by the command post](telemetry.md)
 
 ## Process and storage

@@ -60,7 +60,7 @@ A node now sends a few new bulletins unasked to the neighbors that had all earli
 | A bulletin, announced | 647 | 2,650 | 98.06% | 46,229 | 427 ms |
 | A raise to the later formats, announced | 622 | 2,649 | 97.96% | 44,842 | 395 ms |
 
-These runs are of commit 80cb46eb, on which that load exceeded the mesh's capacity for messages anyway. New group keys still take the old path, because maydays wait for them.
+These runs are of commit 80cb46eb, on which that load exceeded the mesh's capacity for messages anyway. New group keys still took the old path then.
 
 | Run on e68606aa | Jobs on time | Messages delivered within the run | Mayday to all hands, p99 |
 |---|---|---|---|
@@ -68,8 +68,7 @@ These runs are of commit 80cb46eb, on which that load exceeded the mesh's capaci
 | A raise while every tenth drone and handheld is outdated | 82.61%. Of 3,766 jobs, 341 were refused as `outdated` and 292 with `upload_timeout`, against 20 without the raise | 48,648 | 128 ms |
 | The revocation of a handheld | 32.85% | 10,040 | 433 ms |
 
-The last row is an open problem, and older than this work: the whole key table of 48 KB goes to each of 2,500 handhelds, which was 13.6 MB/s on the access channels. Each needs only its own part at once,
-so the rest could go in the background class over minutes.
+The last row was older than this work, and is [solved by broadcasts](key-broadcast.md): the whole key table of 48 KB goes to each of 2,500 handhelds, which was 13.6 MB/s on the access channels.
 
 ## The survey
 

@@ -20,8 +20,8 @@ import (
 // bulletins are kept. See journal/key-rotation.md.
 const (
 	groupSecretBytes = 16
-	// handheldsPerKeyBulletin keeps a key bulletin within one packet.
-	handheldsPerKeyBulletin = 64
+	// HandheldsPerKeyBulletin keeps a key bulletin within one packet.
+	HandheldsPerKeyBulletin = 64
 	// digestEntryID is no device's ID. Its entry in a key table is the digest of the secret. The tables of earlier
 	// releases lack it.
 	digestEntryID mesh.NodeID = 0
@@ -103,7 +103,7 @@ func (i keyIssuer) encodeTable(handhelds []Certificate) (wire.Buffer, error) {
 func (a *Authority) RotateGroupKey(epoch int, members []Certificate) (bulletins [][]byte, err error) {
 	issuer := a.newKeyIssuer(epoch)
 	handhelds := slices.DeleteFunc(slices.Clone(members), func(member Certificate) bool { return !member.ID.IsHandheld() })
-	for chunk := range slices.Chunk(handhelds, handheldsPerKeyBulletin) {
+	for chunk := range slices.Chunk(handhelds, HandheldsPerKeyBulletin) {
 		body, err := issuer.encodeTable(chunk)
 		if err != nil {
 			return nil, err

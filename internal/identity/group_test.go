@@ -12,7 +12,7 @@ import (
 
 func TestRevokedHandheldOpensOnlyEarlierGroupMessages(t *testing.T) {
 	directory, sender := t.TempDir(), mesh.HandheldID(100)
-	mission, err := NewMission(ListDevices(1, 2*handheldsPerKeyBulletin))
+	mission, err := NewMission(ListDevices(1, 2*HandheldsPerKeyBulletin))
 	require.NoError(t, err)
 	require.NoError(t, mission.Save(directory))
 	registry, err := OpenRegistry(directory)

@@ -16,7 +16,7 @@ import (
 
 // createRegistryWithBackup returns a mission with two key bulletins' worth of handhelds, and a copy of it.
 func createRegistryWithBackup(t *testing.T) (original, backup *Registry) {
-	mission, err := GenerateMission(1, ListDevices(1, 2*handheldsPerKeyBulletin))
+	mission, err := GenerateMission(1, ListDevices(1, 2*HandheldsPerKeyBulletin))
 	require.NoError(t, err)
 	openCopy := func() *Registry {
 		directory := t.TempDir()
@@ -172,7 +172,7 @@ func TestExportThatWasInterruptedBeforeItsKeyCanBeRepeated(t *testing.T) {
 }
 
 func TestRemedyForAConflictingEnrollmentLeavesTheSwarmsDeviceUnchanged(t *testing.T) {
-	conflicting, lostDevice := h(2*handheldsPerKeyBulletin), h(1)
+	conflicting, lostDevice := h(2*HandheldsPerKeyBulletin), h(1)
 	for _, revoked := range [][]mesh.NodeID{{lostDevice}, {conflicting}, {conflicting, lostDevice}} {
 		lost, restored := createRegistryWithBackup(t)
 		_, _, err := lost.Enroll(RoleHandheld, "Medic", "north")

@@ -39,15 +39,16 @@ const (
 )
 
 // beaconWriter seals one radio's beacons under a random key that each handshake passes to the
-// neighbor. The key changes at each start and after each revocation.
+// neighbor. The key changes at each start, and when one of those neighbors is revoked.
 type beaconWriter struct {
 	key                     [32]byte
 	keyID                   uint32
 	counter                 uint32 // of the latest beacon
 	sealer                  cipher.AEAD
-	latest                  []byte        // counter, status and payload
-	interval                time.Duration // as configured
-	bytesPerSecond          float64       // airtime
+	recipients              map[mesh.NodeID]struct{} // of key
+	latest                  []byte                   // counter, status and payload
+	interval                time.Duration            // as configured
+	bytesPerSecond          float64                  // airtime
 	dueTime, enrollmentTime time.Duration
 }
 
@@ -60,9 +61,19 @@ type beaconReader struct {
 	receiveTime time.Duration // of the latest broadcast
 }
 
+// needsNewKey is false while only members have the key, because a new one costs a handshake with every neighbor.
+func (b *beaconWriter) needsNewKey(keyring *identity.Keyring) bool {
+	for id := range b.recipients {
+		if keyring.IsRevoked(id) {
+			return true
+		}
+	}
+	return b.sealer == nil
+}
+
 func (l *localNode) rotateBeaconKeys() error {
 	for _, r := range l.interfaces {
-		if r == nil {
+		if r == nil || !r.beacon.needsNewKey(l.keyring) {
 			continue
 		}
 		var random [36]byte
@@ -70,7 +81,7 @@ func (l *localNode) rotateBeaconKeys() error {
 			return err
 		}
 		r.beacon.key, r.beacon.keyID = [32]byte(random[:]), binary.LittleEndian.Uint32(random[32:])
-		r.beacon.sealer = identity.NewPortableCipher(r.beacon.key)
+		r.beacon.sealer, r.beacon.recipients = identity.NewPortableCipher(r.beacon.key), map[mesh.NodeID]struct{}{}
 	}
 	return nil
 }

@@ -23,10 +23,27 @@ func (l *Layer) Broadcast(kind Interface, data []byte) {
 	l.radio.Send(broadcastAddresses[kind], l.packet, radio.Marking{Category: radio.CategoryVoice, Kind: radio.KindUrgent})
 }
 
-// GetBroadcastBusyShare returns the busy share of the channel that carries a drone's broadcasts on InterfaceMesh.
-func (l *Layer) GetBroadcastBusyShare() float64 {
-	return l.interfaces[InterfaceMesh].contention.busyShare
+// BroadcastBulletin transmits a signed bulletin of up to MaxBroadcastBytes once, without encryption or
+// acknowledgement. Every device that receives it applies it to its keyring.
+func (l *Layer) BroadcastBulletin(kind Interface, signed []byte) {
+	category := radio.CategoryBestEffort
+	if kind == InterfaceMesh {
+		category = radio.CategoryVideo // behind the batches it would be late by a second, in which other drones would repeat it
+	}
+	l.packet = append(append(l.packet[:0], packetBulletin), signed...)
+	l.radio.Send(broadcastAddresses[kind], l.packet, radio.Marking{Category: category, Kind: radio.KindControl})
 }
+
+// SetBulletinObserver registers observe, which Receive calls after it has applied a bulletin that arrived outside any link.
+func (l *Layer) SetBulletinObserver(observe func(signed []byte, isNew bool)) {
+	l.handshaker.bulletinObserver = observe
+}
+
+// GetBroadcastBusyShare returns the busy share of the channel that carries a drone's broadcasts on InterfaceMesh.
+func (l *Layer) GetBroadcastBusyShare() float64 { return l.GetBusyShare(InterfaceMesh) }
+
+// GetBusyShare returns the part of the recent time in which a drone's radio of kind has sensed a carrier.
+func (l *Layer) GetBusyShare(kind Interface) float64 { return l.interfaces[kind].contention.busyShare }
 
 // HasNarrowMesh reports whether a drone's mesh channel is shared and 20 MHz wide.
 func (l *Layer) HasNarrowMesh() bool { return l.interfaces[InterfaceMesh].isNarrowMesh() }

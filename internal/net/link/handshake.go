@@ -46,10 +46,11 @@ type handshaker struct {
 	handshakeLimit                     shaper              // charged one unit per public-key operation
 	solicitationLimit, revocationLimit shaper
 	hasFastAES                         bool
+	bulletinObserver                   func(signed []byte, isNew bool) // may be nil
 }
 
 func newHandshaker(l *localNode) handshaker {
-	return handshaker{l, map[uint32]*session{}, newShaper(l.now), newShaper(l.now), newShaper(l.now), identity.HasFastAES}
+	return handshaker{l, map[uint32]*session{}, newShaper(l.now), newShaper(l.now), newShaper(l.now), identity.HasFastAES, nil}
 }
 
 // addSession reserves a random local index for a session with n.
@@ -162,6 +163,7 @@ func (h *handshaker) newHandshakeState(peer mesh.NodeID) (*noise.HandshakeState,
 // encodeHandshakePayload returns the payload of this node's handshake message for s.
 func (h *handshaker) encodeHandshakePayload(s *session) []byte {
 	beacon := &s.neighbor.radio.beacon
+	beacon.recipients[s.neighbor.Peer.ID] = struct{}{}
 	return wire.Buffer(nil).Fixed64(uint64(h.environment.Self.Incarnation)).Uint(uint64(s.localIndex)).
 		Uint(uint64(beacon.keyID)).Uint(uint64(beacon.counter)).Bytes(beacon.key[:]).Bool(s.usesAES)
 }
@@ -370,7 +372,10 @@ func (h *handshaker) receiveBulletin(packet *radio.Packet) bool {
 	if !h.handshakeLimit.tryCharge(h.now, limiterBurst, handshakesPerSecond) {
 		return false
 	}
-	_, err := h.keyring.ApplyBulletin(packet.Data[1:])
+	isNew, err := h.keyring.ApplyBulletin(packet.Data[1:])
+	if err == nil && h.bulletinObserver != nil {
+		h.bulletinObserver(packet.Data[1:], isNew)
+	}
 	return err == nil
 }
 

@@ -39,6 +39,7 @@ func TestRevocationRenewsTheSessionOfADelayedLinkInUseOnce(t *testing.T) {
 		previousCount := f.counters["link_handshakes"]
 		for index := range revocationCount {
 			for _, n := range f.nodes {
+				n.interfaces[InterfaceMesh].beacon.recipients[d(2+index)] = struct{}{}
 				_, err := n.keyring.ApplyBulletin(f.mission.Authority.Revoke(d(2 + index)))
 				require.NoError(t, err)
 			}

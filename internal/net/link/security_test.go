@@ -269,3 +269,16 @@ func FuzzReceive(f *testing.F) {
 		require.LessOrEqual(t, state.partialBytes, maxReassemblyBytes)
 	})
 }
+
+func TestRevocationChangesOnlyTheBeaconKeysThatTheDeviceHasHad(t *testing.T) {
+	f := newConnectedFixture(t, fixtureOptions{droneCount: 2, handheldCount: 1})
+	drone := f.getNode(d(0))
+	f.run(time.Second)
+	drone.table.removeNeighbor(drone.table.neighbors[h(0)]) // a former neighbor still has the key
+	meshKey, accessKey := drone.interfaces[InterfaceMesh].beacon.key, drone.interfaces[InterfaceAccess].beacon.key
+	_, err := drone.keyring.ApplyBulletin(f.mission.Authority.Revoke(h(0)))
+	require.NoError(t, err)
+	f.run(time.Second)
+	require.Equal(t, meshKey, drone.interfaces[InterfaceMesh].beacon.key)
+	require.NotEqual(t, accessKey, drone.interfaces[InterfaceAccess].beacon.key)
+}

@@ -97,7 +97,7 @@ func NewStack(config Config) (*Stack, error) {
 		return nil, err
 	}
 	bulletins := bulletin.NewReplicator(bulletin.Config{
-		Environment: config.Environment, Keyring: config.Keyring, Network: router, Links: allLinks{links, directLinks}, Store: config.Store,
+		Environment: config.Environment, Keyring: config.Keyring, Network: router, Links: allLinks{links, directLinks}, Broadcaster: links, Store: config.Store,
 	})
 	transfers := transfer.NewManager(config.Environment, router)
 	transfers.DisableParity = config.Tuning.Link.DisableParity

@@ -36,9 +36,9 @@ func (r *Replicator) recordSource(signed []byte, source mesh.NodeID) {
 	r.sources[computeID(signed)] = source
 }
 
-// announceBulletins sends added, which is all that the next version has beyond the present one, unless that exceeds one packet.
-// It replaces the postponements, so every neighbor that it leaves out gets a comparison at once.
-func (r *Replicator) announceBulletins(added [][]byte) {
+// announceBulletins sends added, which with addedKeys is all that the next version has beyond the present one, unless added exceeds one
+// packet. It replaces the postponements, so every neighbor that it leaves out gets a comparison at once.
+func (r *Replicator) announceBulletins(added [][]byte, addedKeys []entry) {
 	environment, batch, postponements := r.config.Environment, wire.Buffer{kindBulletins}, map[mesh.Peer]postponement{}
 	defer func() { r.postponements = postponements }()
 	for _, signed := range added {
@@ -49,7 +49,9 @@ func (r *Replicator) announceBulletins(added [][]byte) {
 	now := environment.Clock.Now()
 	for _, neighbor := range r.config.Links.GetNeighbors() {
 		peer := neighbor.Peer
-		if r.confirmed.Get(peer) != r.version && !r.isPostponed(peer) {
+		// A transfer in progress, as after a handover, would otherwise be followed by another for each further key bulletin.
+		isUpToDate := r.confirmed.Get(peer) == r.version || r.isPostponed(peer) || len(added) == 0 && r.isComparing(peer)
+		if !isUpToDate || len(addedKeys) > 0 && !r.canRelyOnBroadcasts(neighbor, addedKeys) {
 			continue
 		}
 		isBetweenDrones, maxDelay := environment.Self.ID.IsDrone() && peer.ID.IsDrone(), maxSyncDelay
@@ -58,12 +60,21 @@ func (r *Replicator) announceBulletins(added [][]byte) {
 			maxDelay = maxFloodLinkDelay
 		}
 		isSource := !slices.ContainsFunc(added, func(signed []byte) bool { return r.sources[computeID(signed)] != peer.ID })
-		if isSource || isBetweenDrones && !isFloodLink || r.config.Network.Send(peer.ID, mesh.ProtocolBulletin, mesh.ClassUrgent, batch) {
-			endTime := now + syncInterval + time.Duration(environment.Random.Int64N(int64(maxDelay-syncInterval)))
-			if r.isPostponed(peer) {
-				endTime = min(endTime, r.postponements[peer].endTime)
-			}
-			postponements[peer] = postponement{now, endTime}
+		if !isSource && (isFloodLink || !isBetweenDrones) && !r.config.Network.Send(peer.ID, mesh.ProtocolBulletin, mesh.ClassUrgent, batch) {
+			continue
 		}
+		endTime := now
+		if len(addedKeys) > 0 && environment.Self.ID.IsDrone() {
+			interval := r.getBroadcastInterval()
+			if endTime += time.Duration(len(r.broadcasts.queue)) * interval; peer.ID.IsHandheld() {
+				r.queueOwnKeys(peer, addedKeys)
+				maxDelay = min(maxDelay, syncInterval+time.Duration(r.broadcasts.tableCount)*interval)
+			}
+		}
+		endTime += syncInterval + time.Duration(environment.Random.Int64N(int64(maxDelay-syncInterval)))
+		if r.isPostponed(peer) && len(addedKeys) == 0 { // a table is finite, so it cannot postpone the comparison for ever
+			endTime = min(endTime, r.postponements[peer].endTime)
+		}
+		postponements[peer] = postponement{now, endTime}
 	}
 }

@@ -4,7 +4,8 @@
 //
 // A node that holds bulletins compares them, by setsync, with each neighbor that is not known to have them all, and sends
 // what that lacks. This is anti-entropy and not a flood, so it also reaches a node that was away. Bulletins are signed,
-// so no node needs to be trusted. A few new ones are also sent unasked (announcement.go). A mission without bulletins has no traffic.
+// so no node needs to be trusted. A few new ones are also sent unasked (announcement.go), and a large key table is broadcast
+// (key_broadcast.go). A mission without bulletins has no traffic.
 package bulletin
 
 import (
@@ -57,6 +58,7 @@ type Config struct {
 	Keyring     *identity.Keyring
 	Network     Network
 	Links       Neighborhood
+	Broadcaster Broadcaster
 	Store       store.Store
 }
 
@@ -78,6 +80,7 @@ type Replicator struct {
 	confirmed           ordered.Map[mesh.Peer, uint64] // the latest version whose bulletins the peer holds
 	postponements       map[mesh.Peer]postponement
 	sources             map[uint64]mesh.NodeID // by ID, of the bulletins that have arrived since the latest addNewEntries
+	broadcasts          keyBroadcasts
 	nextSyncTime        time.Duration
 	groupKeyTime        time.Duration // when the group key was last up to date
 }
@@ -121,12 +124,13 @@ func NewReplicator(config Config) *Replicator {
 	// An earlier epoch may have this handheld's only entry, and is ignored after a later one.
 	slices.SortStableFunc(bulletins, func(a, b []byte) int { return identity.GetKeyEpoch(a) - identity.GetKeyEpoch(b) })
 	for _, signed := range bulletins {
-		if r.applyBulletin(signed) {
+		if _, isValid := r.applyBulletin(signed); isValid {
 			r.stored[computeID(signed)] = true
 		}
 	}
 	r.addNewEntries() // before any link, so that they are not announced
 	config.Network.Handle(mesh.ProtocolBulletin, r.handleDatagram)
+	config.Broadcaster.SetBulletinObserver(r.observeBroadcast)
 	return r
 }
 
@@ -152,6 +156,7 @@ func (r *Replicator) Tick() {
 		}
 	}
 	r.sendTransfers(now)
+	r.sendKeyBroadcasts(now)
 	r.syncer.Tick()
 }
 
@@ -174,13 +179,8 @@ func (r *Replicator) addNewEntries() {
 	if len(bulletins) == len(r.entries) && !hasNewKeys {
 		return
 	}
-	if hasNewKeys { // maydays wait for them, and each neighbor needs them in its own order
-		r.postponements = nil
-	} else {
-		r.announceBulletins(bulletins[len(r.entries):])
-	}
-	r.sources = nil
-	for _, signed := range bulletins[len(r.entries):] {
+	added := bulletins[len(r.entries):]
+	for _, signed := range added {
 		r.entries = append(r.entries, r.addEntry(identity.KeyBulletin{Signed: signed}))
 		if identity.IsUnknownBulletin(signed) {
 			r.config.Environment.CountUnreadable("bulletin_unknown_kinds")
@@ -192,10 +192,15 @@ func (r *Replicator) addNewEntries() {
 			delete(r.byItem, superseded.getItem())
 		}
 		r.keyEpoch, r.keyEntries = epoch, nil
+		r.resetKeyBroadcasts()
 	}
-	for _, keys := range keyBulletins[len(r.keyEntries):] {
+	previousKeyCount := len(r.keyEntries)
+	for _, keys := range keyBulletins[previousKeyCount:] {
 		r.keyEntries = append(r.keyEntries, r.addEntry(keys))
 	}
+	r.queueKeyBroadcasts(r.keyEntries[previousKeyCount:])
+	r.announceBulletins(added, r.keyEntries[previousKeyCount:])
+	r.sources = nil
 	r.isStoreDue, r.version, r.nextSyncTime = true, r.version+1, r.config.Environment.Clock.Now()
 }
 
@@ -243,12 +248,12 @@ func (r *Replicator) storeBulletins() {
 	}
 }
 
-func (r *Replicator) applyBulletin(signed []byte) (isValid bool) {
-	_, err := r.config.Keyring.ApplyBulletin(signed)
+func (r *Replicator) applyBulletin(signed []byte) (isNew, isValid bool) {
+	isNew, err := r.config.Keyring.ApplyBulletin(signed)
 	if err != nil {
 		r.config.Environment.Counters["bulletin_invalid"]++
 	}
-	return err == nil
+	return isNew, err == nil
 }
 
 func (r *Replicator) handleDatagram(origin mesh.Peer, payload []byte) {
@@ -259,8 +264,8 @@ func (r *Replicator) handleDatagram(origin mesh.Peer, payload []byte) {
 		r.syncer.Handle(origin.ID, reader.Rest())
 	case kindBulletins:
 		for isValid := len(payload) <= maxBatchBytes; isValid && reader.More(); {
-			signed, previousCount := reader.Bytes(), len(r.config.Keyring.GetBulletins())
-			if isValid = r.applyBulletin(signed); len(r.config.Keyring.GetBulletins()) > previousCount {
+			signed, isNew := reader.Bytes(), false
+			if isNew, isValid = r.applyBulletin(signed); isNew {
 				r.recordSource(signed, origin.ID)
 			}
 		}

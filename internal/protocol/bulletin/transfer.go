@@ -16,11 +16,12 @@ const batchInterval = 50 * time.Millisecond
 
 // transfer is the comparison with one neighbor, and the bulletins that it lacks.
 type transfer struct {
-	peer        mesh.Peer
-	version     uint64 // at the start
-	queue       []entry
-	hasSurplus  bool
-	nextBatchAt time.Duration
+	peer          mesh.Peer
+	version       uint64 // at the start
+	comparedCount int    // of the entries at the start, or 0 without a comparison
+	queue         []entry
+	hasSurplus    bool
+	nextBatchAt   time.Duration
 }
 
 func (r *Replicator) newSyncer() *setsync.Syncer {
@@ -43,7 +44,9 @@ func (r *Replicator) newSyncer() *setsync.Syncer {
 			}
 		},
 		OnDone: func(peer mesh.NodeID, _ string, err error) {
-			if current := r.transfers.Get(peer); err == nil && !current.hasSurplus {
+			if current := r.transfers.Get(peer); err != nil {
+				delete(r.postponements, current.peer)
+			} else if !current.hasSurplus {
 				r.confirmPeer(current.peer, current.version)
 			}
 		},
@@ -57,9 +60,21 @@ func (r *Replicator) newSyncer() *setsync.Syncer {
 
 func (r *Replicator) startSync(peer mesh.Peer) {
 	if r.confirmed.Get(peer) != r.version && !r.transfers.Has(peer.ID) && !r.isPostponed(peer) {
-		r.transfers.Set(peer.ID, &transfer{peer: peer, version: r.version, nextBatchAt: r.config.Environment.Clock.Now()})
+		r.addTransfer(peer).comparedCount = len(r.entries)
 		r.syncer.Start(peer.ID, "")
 	}
+}
+
+// isComparing reports whether a comparison with peer is in progress that covers all bulletins but later key bulletins.
+func (r *Replicator) isComparing(peer mesh.Peer) bool {
+	current := r.transfers.Get(peer.ID)
+	return current != nil && current.peer == peer && current.comparedCount > 0 && current.comparedCount == len(r.entries)
+}
+
+func (r *Replicator) addTransfer(peer mesh.Peer) *transfer {
+	added := &transfer{peer: peer, version: r.version, nextBatchAt: r.config.Environment.Clock.Now()}
+	r.transfers.Set(peer.ID, added)
+	return added
 }
 
 func (r *Replicator) confirmPeer(peer mesh.Peer, version uint64) {

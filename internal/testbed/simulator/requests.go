@@ -1,7 +1,9 @@
 package simulator
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/vuhara/swarmnet/client"
@@ -49,5 +51,21 @@ func (s *Swarm) SendMayday(sender mesh.NodeID) *history.Message {
 func (s *Swarm) PublishVersion(id mesh.NodeID, revision, version int) {
 	if _, err := s.GetStack(id).Keyring.ApplyBulletin(s.mission.Authority.SetVersion(revision, version)); err != nil {
 		s.addError("%s refuses the bulletin of version %d: %v", id, version, err)
+	}
+}
+
+// PublishRevocation gives the node id the revocation of a handheld, and the key bulletins of the next epoch.
+func (s *Swarm) PublishRevocation(id, revoked mesh.NodeID) {
+	keyring := s.GetStack(id).Keyring
+	epoch, _ := keyring.GetKeyBulletins()
+	_, err := keyring.ApplyBulletin(s.mission.Authority.Revoke(revoked))
+	tables, rotationErr := s.mission.Authority.RotateGroupKey(epoch+1, slices.Collect(keyring.All()))
+	err = errors.Join(err, rotationErr)
+	for _, signed := range tables {
+		_, tableErr := keyring.ApplyBulletin(signed)
+		err = errors.Join(err, tableErr)
+	}
+	if err != nil {
+		s.addError("%s refuses the revocation of %s: %v", id, revoked, err)
 	}
 }

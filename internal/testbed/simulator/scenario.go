@@ -80,6 +80,9 @@ type scenarioRun struct{ *Swarm }
 func (s scenarioRun) runScenario(ctx context.Context, reportProgress func()) (*report.Report, error) {
 	s.StartLoad()
 	s.ScheduleEvents()
+	if s.ObserveLoadStart != nil {
+		s.ObserveLoadStart(s.Swarm)
+	}
 	var samples []report.Sample
 	stopCounting := s.startCountingTraffic()
 	for duration := s.Scenario.DurationS.Duration(); s.Now() < duration; reportProgress() {

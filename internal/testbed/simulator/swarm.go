@@ -48,6 +48,8 @@ type Config struct {
 	// ObserveEvent and ObserveAudit, if not nil, receive the evidence in the order in which it is indexed.
 	ObserveEvent func(history.Event)
 	ObserveAudit func(history.AuditRecord)
+	// ObserveLoadStart, if not nil, is called by RunScenario when the load has begun.
+	ObserveLoadStart func(*Swarm)
 	// WrapNavigator, if not nil, replaces the navigator of each node that starts.
 	WrapNavigator func(mesh.NodeID, geo.Navigator) geo.Navigator
 	// GetFormats, if not nil, selects the release of each node that starts.
