@@ -22,4 +22,7 @@ All are simulated on seed 12001, from the submission of the image to the post's 
 | `wifi-small.yaml` on `europe`, 10 jobs and 1,200 messages a second: the report's p50 | 1.35 s | 0.67 s |
 | `reports.yaml` for 8 s: p99 of findings; of other messages; of urgent ones | 730; 136; 84 ms | 620; 136; 86 ms |
 
+The last row is from the first version, which took the urgent class on every link. Links that share no channel transmit that class twice, so it is now used there only behind a queue.
+I found that because the first version failed `TestGrayFaultsShowInTheReport`: its five jobs on lossy links became too fast for the test's ratio.
+
 **The report's own p99 stays infinite in `wifi-faults.yaml`.** It counts each refused job that asked for a report as a finding that never arrives, and 7 to 8% of the jobs are refused there. Only the jobs' admission can change that.

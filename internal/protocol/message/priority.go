@@ -27,9 +27,11 @@ func (p *port) hasPriorityBudget(sizeBytes int) bool {
 	return p.priorityBudget.addWork(p.Clock.Now(), 0)+getPriorityCost(sizeBytes) <= priorityBurstTime
 }
 
-// takePriorityBudget reports whether a priority message of sizeBytes may take mesh.ClassUrgent, and charges it if so.
-func (p *port) takePriorityBudget(sizeBytes int) bool {
-	isTaken := fitsUrgentClass(sizeBytes) && p.hasPriorityBudget(sizeBytes)
+// takePriorityBudget reports whether a priority message of sizeBytes to destination may take mesh.ClassUrgent, and charges it if so.
+// A link of its own transmits each urgent message twice, so there that class is used only to pass a queue.
+func (p *port) takePriorityBudget(destination mesh.NodeID, sizeBytes int) bool {
+	isUseful := p.getPath().heldDelay > 0 || p.isOnSharedChannel() || p.hasQueue(destination, false)
+	isTaken := isUseful && fitsUrgentClass(sizeBytes) && p.hasPriorityBudget(sizeBytes)
 	if isTaken {
 		p.priorityBudget.addWork(p.Clock.Now(), getPriorityCost(sizeBytes))
 	}

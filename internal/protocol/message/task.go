@@ -157,7 +157,7 @@ func (t *task) transmitMessage(isUrgent bool) {
 	target, e := t.destination, t.payload.getEnvelope()
 	if e != nil {
 		target.Counters["message_transmissions"]++
-		target.sendDatagram(target.id, isUrgent || t.hasPriority && target.takePriorityBudget(t.sizeBytes), e.appendDelivery(target.addFeedbackTimeout(t.payload.getOffer()).appendTo(target.beginDatagram(kindDeliver)), target.id).Byte(0))
+		target.sendDatagram(target.id, isUrgent || t.hasPriority && target.takePriorityBudget(target.id, t.sizeBytes), e.appendDelivery(target.addFeedbackTimeout(t.payload.getOffer()).appendTo(target.beginDatagram(kindDeliver)), target.id).Byte(0))
 	}
 	t.recordAttempt()
 }

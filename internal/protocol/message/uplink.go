@@ -194,7 +194,7 @@ func (s *sender) submitMessage(m *outgoing) bool {
 		datagram = appendID(datagram, earlier.id)
 	}
 	// A priority message must not overtake a predecessor in the link's ordinary queue, which the drone would not know to admit.
-	isUrgent := m.isUrgent && fitsUrgentClass(len(m.Body)) || m.hasPriority && len(predecessors) == 0 && s.takePriorityBudget(m.getChargeBytes())
+	isUrgent := m.isUrgent && fitsUrgentClass(len(m.Body)) || m.hasPriority && len(predecessors) == 0 && s.takePriorityBudget(m.custodian, m.getChargeBytes())
 	if !s.sendDatagram(m.custodian, isUrgent, s.getEnvelope(m).appendTo(datagram)) && s.hasQueue(m.custodian, isUrgent) {
 		return false
 	}
