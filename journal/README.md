@@ -353,6 +353,9 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [641: Private text reached the wrong person](bugs/bug-641-private-text.md)
 - [642: A name or an address stood for an identity](bugs/bug-642-names-as-identities.md)
 - [643: Other programs could read secrets, and a password was printed](bugs/bug-643-secrets-leak.md)
+- [644: An edit or a deletion missed some who had the marker](bugs/bug-644-marker-edits.md)
+- [645: Rescuers and posts disagreed](bugs/bug-645-rescuers-and-posts-disagree.md)
+- [646: Tasks lacked the mechanisms of actions](bugs/bug-646-task-requests.md)
 - [647: An answer skipped the outsider who asked](bugs/bug-647-skipped-guests.md)
 - [651: A full inbox deleted an unpaired phone's messages, and ignored a lagging reader](bugs/bug-651-unpaired-readers.md)
 - [652: A restored node acts on its old state](bugs/bug-652-restored-node-acts-on-old-state.md)
@@ -363,6 +366,7 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [662: Clients lost messages in silence](bugs/bug-662-silent-connections.md)
 - [663: The pages hid maydays or claimed what did not happen](bugs/bug-663-pages.md)
 - [664: Imports changed or dropped parts of a file in silence](bugs/bug-664-imports-change-files.md)
+- [666: The shift report and the exports came from the present state](bugs/bug-666-shift-report.md)
 - [667: The planner and the node read a country's rules differently](bugs/bug-667-regulatory-rules.md)
 - [671: Maydays collapse a relayed team](bugs/bug-671-maydays-collapse-relayed-team.md)
 - [671: A window with a backlog stayed small after an outage](bugs/bug-671-window-stays-small.md)

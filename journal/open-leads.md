@@ -9,19 +9,12 @@ The "Open" part of each file in [bugs/](bugs) has what that fix left. Paths are 
 
 | Bug | Cause | Proposal |
 |---|---|---|
-| An edit or a deletion misses earlier readers | An edit has only the scopes of its own message | Give a deletion the scopes of all known edits |
-| A team shows an assigned finding as `new`, or a closed one as open | `fold.areSightingsHandled` derives a sighting's status from other sightings, which differ by team | Let the post send a status event that names the sighting to its readers |
-| An assignee misses a withdrawal | `fold.applyBriefing` takes the end from the local grouping | End the briefing if the post's latest update has the trait `End` |
-| A full log misses its team's assigned finding | `replica.grantTo` makes no set for an assignee among the root's scopes | List an assigned root in a set that is not bulk |
-| An acknowledgement undoes an assignment | Each action repeats the assignee, with the next sequence number | Order changes of the assignee separately |
-| A new post reopens incidents of formats 1 to 4 | `replica.isTrusted` accepts an imported action only from a post | Let a post attest a revoked post's action |
-| Two tasks from one request; no fault for a revoked assignee | `AssignTask` sees only folded tasks, and `followTasks` checks no members | Reuse `awaitSentResponses` and the check of `followAssignments` |
+| A new post reopens a finding of formats 1 to 4 that has several senders | `replica.getTrust` accepts a rescuer's attestation only if the action names its own roots alone | Store one attestation for each sender |
 
 **From independent tests of the clients and connectors**
 
 | Bug | Cause | Proposal |
 |---|---|---|
-| TAK's repetition undoes a correction | It is relayed each minute, and by each new connection, as a new edit | Compare it with that device's latest edit in the log |
 
 **From an independent test of the operator's tools**
 
@@ -37,7 +30,6 @@ The "Open" part of each file in [bugs/](bugs) has what that fix left. Paths are 
 |---|---|---|
 | One absent recipient fills the drones | An item with several recipients has no destination in `custody.isOverQuota` | Charge it to the recipients that lack it |
 | One phone delays its handheld's other persons | `allhands` serves one queue for each priority | Let the persons take turns |
-| The shift report omits and misdates events | `console/report.go` reads the incidents' present state | Build its log from the events |
 | A drone that starts disarmed takes work | `hasLanded` needs an earlier arming | Hand over while disarmed, with a setting for ground tests |
 
 ## Leads

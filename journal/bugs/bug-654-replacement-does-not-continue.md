@@ -10,6 +10,8 @@ A tester who ran a two-day operation by the documents found these after `swarmne
 | A new post could not open or release the task of a sector | Only the lost post had the sector | The post restores it from the task's copy, one version lower, so that the original wins if it returns |
 | A confirmed answer became unconfirmed for good | Only an enrolled post's receipt counted | Any post's receipt counts, and so does a comparison that found the event on a post |
 | "No known handheld" for an assignee whose replacement was in contact | Tasks showed the old address | Tasks resolve it through the roster |
+| An assignee did not follow the sender of an inherited mayday | A position had the topic of its own handheld | A position names the inherited address in `Key`, as a cancellation does |
+| A blank disk did not get its team's markers and private texts from formats 1 to 4 | Those stores do not name the team, so only the lost disk knew that it was a reader | At the import, a rescuer signs its version into a `backup` event for itself and the author, and imports it again when it returns |
 
 ## Options
 
@@ -17,20 +19,23 @@ A tester who ran a two-day operation by the documents found these after `swarmne
 |---|---|
 | Let the fold end every mayday of a predecessor at any cancellation of its successor | Rejected on paper. It would end a mayday that the page had not shown, against `known_mayday_ids` |
 | One cancellation in several topics | Rejected on paper. A phone has another person ID on each handheld |
+| Report a replacement's fix at once | Rejected on paper. It is first switched on at the command post, and the assignee would be sent there. The owner's fix counts once it has met the destination, or once the replacement has sent a mayday |
+| Guess the team of an imported marker | Rejected on paper. It could disclose a private text |
 | Give a copy's envelope the first time | Rejected on paper. A recipient compares that time with the age of its disk |
 
 A cancellation that precedes the replacement's first comparison is stored, and ends the inherited maydays when they arrive, also after a restart. That is safe here, because no image of the new disk is older than they are.
 
 ## Cost
 
-One internal message for each inherited mayday, and about 25 bytes in each copy. The sixth release stores the new cancellation, but shows that mayday as open.
+One internal message for each inherited mayday, and about 25 bytes in each copy. The sixth release stores the new cancellation, but shows that mayday as open, and ignores the inherited positions.
+The author of an imported marker or urgent text stores one copy for each rescuer who had it.
 
 ## Tests
 
-`console/predecessor_test.go`, `TestResendLabelsEachCopyAndNamesWhatItLeavesOut` and `TestAnswerStaysConfirmedAndIsConfirmedByAComparison`.
+`console/predecessor_test.go`, `console/inherited_position_test.go`, `TestResendLabelsEachCopyAndNamesWhatItLeavesOut` and `TestAnswerStaysConfirmedAndIsConfirmedByAComparison`.
 
 ## Open
 
 - A cancellation from a blank disk under the *same* ID is lost if the handheld restarts before the repair. [No rule is right in every history](../intents-after-a-lost-disk.md), and the open mayday is the safe side.
-- A rescuer with a blank disk does not get its team's markers and private texts from formats 1 to 4. Those stores do not say which team an event went to, and a guess could disclose a private text.
-- A replacement sends no positions for an inherited mayday. A new mayday from it is an incident of its own.
+- A `backup` is lost if its author is lost too, or if the disk fails before the two have compared their logs.
+- The owner of a replacement who has moved over 30 m since the loss is followed only after a new mayday.

@@ -130,6 +130,20 @@ func (e *Event) describeMarker(marker client.Marker) {
 	}
 }
 
+// IsSameMarker reports whether two bodies of markers differ at most in their versions and stale times.
+func IsSameMarker(first, second []byte) bool {
+	var encoded [2][]byte
+	for index, body := range [][]byte{first, second} {
+		var marker client.Marker
+		if json.Unmarshal(body, &marker) != nil {
+			return false
+		}
+		marker.Version, marker.StaleAt = 0, time.Time{}
+		encoded[index], _ = json.Marshal(marker) // every number was decoded from JSON
+	}
+	return bytes.Equal(encoded[0], encoded[1])
+}
+
 func (e *Event) describeResponse(response client.Response) {
 	e.Kind, e.Traits, e.Clock, e.Names = KindAction, Status, uint64(response.Sequence), ParseIDs(response.MessageIDs...)
 	e.Decision = Decision{Status: response.Status, Verdict: response.Verdict, Assignee: response.Assignee, AssigneeAddress: response.AssigneeAddress}

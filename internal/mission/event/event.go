@@ -77,7 +77,7 @@ type Event struct {
 	// Scopes lists who may read the body. Only an assignment adds to them.
 	Scopes []Scope
 	// Key is the job ID of a sighting or a withdrawal, the UID of a marker, or the Record.Origin of a mayday.
-	// That of a cancellation is empty, or the address of a mayday from a handheld that its author has replaced.
+	// That of a cancellation or a position is empty, or the address of a mayday from a handheld that its author has replaced.
 	Key string
 	// Names lists the roots of a status event. A mayday or a cancellation names the latest earlier mayday of each of
 	// its author's runs, a position names the open roots that it follows, and a copy of a sighting names the original.
@@ -167,12 +167,17 @@ func (e *Event) MatchesBody(body []byte) bool { return bytes.Equal(e.BodyHash, H
 // GetMaydayTopic returns the topic of the maydays and cancellations of the person at address.
 func GetMaydayTopic(address string) string { return "mayday/" + address }
 
-// GetMaydayAddress returns the address whose maydays a mayday or a cancellation concerns.
+// GetMaydayAddress returns the address whose maydays a mayday, a cancellation or a position concerns.
 func (e *Event) GetMaydayAddress() string {
-	if e.Kind == KindCancellation && e.Key != "" {
+	if e.IsInherited() {
 		return e.Key
 	}
 	return e.GetAddress()
+}
+
+// IsInherited reports whether the event concerns the maydays of a handheld that its author has replaced.
+func (e *Event) IsInherited() bool {
+	return (e.Kind == KindCancellation || e.Kind == KindPosition) && e.Key != ""
 }
 
 // GetPositionTopic returns the topic of the positions of the person at address.
@@ -185,7 +190,7 @@ func (e *Event) GetTopic() string {
 	case KindMayday, KindCancellation:
 		return GetMaydayTopic(e.GetMaydayAddress())
 	case KindPosition:
-		return GetPositionTopic(e.GetAddress())
+		return GetPositionTopic(e.GetMaydayAddress())
 	case KindSighting, KindWithdrawal:
 		return fmt.Sprintf("job/%s/%s", e.GetAuthor(), e.Key)
 	}

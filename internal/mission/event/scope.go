@@ -181,6 +181,12 @@ func ListMembers(contacts *roster.Roster, scope Scope) (members []mesh.NodeID) {
 	return members
 }
 
+// IsUnaddressed reports whether the sender of request has chosen no addressees.
+func IsUnaddressed(request message.Request) bool {
+	_, copyErr := message.ParseID(request.Address)
+	return (request.Address == "" || copyErr == nil) && request.Channel == "" && request.RecipientPhones == nil
+}
+
 // ListRequestScopes returns the scopes of a message of sender: the author, the groups, the persons that it names,
 // and any other recipient. A report or a marker that has no address goes to the command posts and the sender's team,
 // also while either has no member.
@@ -192,9 +198,7 @@ func ListRequestScopes(contacts *roster.Roster, sender mesh.NodeID, request mess
 	for _, group := range request.Groups {
 		scopes = append(scopes, ParseScope(group))
 	}
-	_, copyErr := message.ParseID(request.Address)
-	isUnaddressed := (request.Address == "" || copyErr == nil) && request.Channel == "" && request.RecipientPhones == nil
-	if isUnaddressed && slices.Contains([]Kind{KindSighting, KindWithdrawal, KindMarker, KindGround, KindPosition}, e.Kind) {
+	if IsUnaddressed(request) && slices.Contains([]Kind{KindSighting, KindWithdrawal, KindMarker, KindGround, KindPosition}, e.Kind) {
 		scopes = append(scopes, Posts, NewHandheldScope(sender))
 		if e.Team != "" {
 			scopes = append(scopes, NewTeamScope(e.Team))

@@ -33,8 +33,14 @@ func isClosure(action *event.Record) bool {
 	return action != nil && action.Status == client.ResponseClosed
 }
 
-// getWinner returns the highest action that names the root id, or nil. It gives the root its status.
+// getWinner returns the action that gives the root id its status, or nil.
 func (f *folder) getWinner(id message.ID) *event.Record {
+	named := f.getNamingAction(id)
+	return cmp.Or(f.findOverrulingAction(f.byID[id], named), named)
+}
+
+// getNamingAction returns the highest action that names the root id, or nil.
+func (f *folder) getNamingAction(id message.ID) *event.Record {
 	for _, decision := range slices.Backward(f.decisions[id]) {
 		if decision.Kind == event.KindAction {
 			return decision
@@ -64,9 +70,8 @@ func (f *folder) selectDeciding(roots []*event.Record) (deciding *event.Record) 
 		}
 	}
 	getRank := func(action *event.Record) int {
-		isAssignment := !isClosure(action) && action.Assignee != ""
-		isOwn := isAssignment && !f.Roster.GetContact(f.Self).IsCommandPost && event.Intersects(f.Membership.Present, event.ParseScope(action.AssigneeAddress))
-		return -slices.Index([]bool{isOwn, isAssignment && !slices.Contains(replaced, action), isAssignment, !isClosure(action), true}, true)
+		isOwn := isAssignment(action) && !f.Roster.GetContact(f.Self).IsCommandPost && event.Intersects(f.Membership.Present, event.ParseScope(action.AssigneeAddress))
+		return -slices.Index([]bool{isOwn, isAssignment(action) && !slices.Contains(replaced, action), isAssignment(action), !isClosure(action), true}, true)
 	}
 	for _, winner := range winners {
 		if deciding == nil || cmp.Or(cmp.Compare(getRank(winner), getRank(deciding)), event.Compare(&winner.Event, &deciding.Event)) > 0 {
@@ -74,6 +79,15 @@ func (f *folder) selectDeciding(roots []*event.Record) (deciding *event.Record) 
 		}
 	}
 	return deciding
+}
+
+func (f *folder) newAction(action *event.Record, messageIDs []string) Action {
+	body := decodeBody[client.Response](action)
+	return Action{
+		MessageID: action.ID.String(), Callsign: f.Roster.GetContact(action.GetAuthor()).Callsign, MessageIDs: append([]string{}, messageIDs...), Sequence: uint32(action.Clock),
+		Status: action.Status, Verdict: action.Verdict, Assignee: action.Assignee, AssigneeAddress: action.AssigneeAddress,
+		Text: body.Text, Operator: body.Operator, RequestDigest: body.RequestDigest, SentAt: GetValidTime(action.SentAt),
+	}
 }
 
 // applyActions derives the history, status, assignee and verdict of record, and returns the deciding action or nil.
@@ -99,19 +113,12 @@ func (f *folder) applyActions(record *Incident, roots []*event.Record, isHandled
 	}
 	slices.SortFunc(actions, func(a, b *event.Record) int { return event.Compare(&a.Event, &b.Event) })
 	for _, action := range append(actions[max(0, len(actions)+1-maxIncidentActions):], deciding) {
-		body := decodeBody[client.Response](action)
-		record.Actions = append(record.Actions, Action{
-			MessageID: action.ID.String(), Callsign: f.Roster.GetContact(action.GetAuthor()).Callsign, MessageIDs: namedIDs[action], Sequence: uint32(action.Clock),
-			Status: action.Status, Verdict: action.Verdict, Assignee: action.Assignee, AssigneeAddress: action.AssigneeAddress,
-			Text: body.Text, Operator: body.Operator, RequestDigest: body.RequestDigest, SentAt: GetValidTime(action.SentAt),
-		})
-		if body.Text != "" {
+		if record.Actions = append(record.Actions, f.newAction(action, namedIDs[action])); getLast(record.Actions).Text != "" {
 			record.setPartReaders(action.ID.String(), f.listAnswerReaders(action, roots))
 		}
-		if action == deciding {
-			record.AssignedPosition = getValidPosition(cmp.Or(body.SenderPosition, body.Position))
-		}
 	}
+	body := decodeBody[client.Response](deciding)
+	record.AssignedPosition = getValidPosition(cmp.Or(body.SenderPosition, body.Position))
 	if isHandled(deciding) {
 		record.Status = deciding.Status
 	} else if isClosure(deciding) {
@@ -174,7 +181,7 @@ func (f *folder) applyBriefing(record *Incident, deciding *event.Record, locatin
 func (f *folder) foldReferences(sorted []*event.Record) (references []*Incident) {
 	isFolded := map[message.ID]bool{}
 	for _, assignment := range slices.Backward(sorted) {
-		if assignment.Kind != event.KindAction || assignment.Assignee == "" || assignment.GetShownBody() == nil || len(assignment.Names) == 0 {
+		if assignment.Kind != event.KindAction || assignment.IsExtension() || assignment.Assignee == "" || assignment.GetShownBody() == nil || len(assignment.Names) == 0 {
 			continue
 		}
 		if slices.ContainsFunc(assignment.Names, func(id message.ID) bool { return isFolded[id] || f.byID[id] != nil }) {

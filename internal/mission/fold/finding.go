@@ -26,6 +26,8 @@ type member struct {
 	// linkID is the action that has taken it as a part of one finding, or zero.
 	linkID          message.ID
 	assigneeAddress string
+	// isEnded is set if a command post has told its assignee that the finding is withdrawn.
+	isEnded bool
 }
 
 // group is a finding under construction.
@@ -91,6 +93,16 @@ func (f *folder) newSighting(root *event.Record) Sighting {
 	return seen
 }
 
+// findWithdrawal returns the first one of the sighting root, or nil. The owner of a handheld may withdraw the reports of its phones.
+func (f *folder) findWithdrawal(root *event.Record) *event.Record {
+	for _, candidate := range f.byTopic[root.GetTopic()] {
+		if candidate.Kind == event.KindWithdrawal && (candidate.Phone == "" || candidate.Phone == root.Phone) {
+			return candidate
+		}
+	}
+	return nil
+}
+
 func (f *folder) newMember(root *event.Record) *member {
 	m := &member{root: root, sighting: f.newSighting(root), winner: f.getWinner(root.ID)}
 	unassigned := folder{Viewpoint: f.Viewpoint}
@@ -100,14 +112,15 @@ func (f *folder) newMember(root *event.Record) *member {
 			m.points = append(m.points, NewGroundPoint(f.Roster.Origin, detected.Position))
 		}
 	}
-	for _, candidate := range f.byTopic[root.GetTopic()] { // the owner of a handheld may withdraw the reports of its phones
-		if m.withdrawal == nil && candidate.Kind == event.KindWithdrawal && (candidate.Phone == "" || candidate.Phone == root.Phone) {
-			m.withdrawal, m.sighting.WithdrawnAt = candidate, cmp.Or(candidate.ReceivedAt, time.Unix(0, 0).UTC())
-		}
+	if m.withdrawal = f.findWithdrawal(root); m.withdrawal != nil {
+		m.sighting.WithdrawnAt = cmp.Or(m.withdrawal.ReceivedAt, time.Unix(0, 0).UTC())
 	}
 	if link := cmp.Or(m.winner, getLast(f.decisions[root.ID])); link != nil && !link.Has(event.Batch) {
 		m.linkID, m.assigneeAddress = cmp.Or(link.ActionID, link.ID), link.AssigneeAddress
 	}
+	m.isEnded = m.withdrawal != nil && m.winner != nil && slices.ContainsFunc(f.decisions[root.ID], func(update *event.Record) bool {
+		return update.Has(event.End) && update.ActionID == m.winner.ID
+	})
 	return m
 }
 
@@ -121,10 +134,10 @@ func (m *member) hasSameImage(other *member) bool {
 }
 
 // accepts reports whether added, which no action links to a finding, joins this one. A closed finding takes only a
-// further scan of one of its images, and two assignments never merge.
+// further scan of one of its images, and two assignments never merge. Nor does one whose assignee has been told of its end.
 func (g *group) accepts(added *member) bool {
 	first := g.members[0]
-	if len(g.members) >= MaxIncidentMessages || added.audience != first.audience {
+	if len(g.members) >= MaxIncidentMessages || added.audience != first.audience || added.isEnded || first.isEnded {
 		return false
 	}
 	isSameImage := slices.ContainsFunc(g.members, func(other *member) bool { return other.hasSameImage(added) && other.wasValidAt(added) })
@@ -202,13 +215,13 @@ func areSightingsHandled(members []*member, isOpen bool) bool {
 }
 
 func (f *folder) foldFinding(members []*member) *Incident {
-	var roots []*event.Record
+	var roots, validRoots []*event.Record
 	var all, valid []Sighting
 	for _, m := range members {
 		seen := m.sighting
 		seen.WithdrawnAt = time.Time{}
 		if roots, all = append(roots, m.root), append(all, seen); m.withdrawal == nil {
-			valid = append(valid, seen)
+			valid, validRoots = append(valid, seen), append(validRoots, m.root)
 		}
 	}
 	record := f.newIncident(KindSurvivor, roots...)
@@ -222,7 +235,7 @@ func (f *folder) foldFinding(members []*member) *Incident {
 		if m.withdrawal != nil {
 			record.Cursor = max(record.Cursor, m.withdrawal.Cursor)
 			if len(valid) == 0 && m.sighting.WithdrawnAt.After(record.EndedAt) {
-				record.State, record.EndedAt = StateWithdrawn, m.sighting.WithdrawnAt
+				record.State, record.EndedAt, record.EndSentAt = StateWithdrawn, m.sighting.WithdrawnAt, getEndTime(m.withdrawal)
 			}
 		}
 	}
@@ -233,5 +246,6 @@ func (f *folder) foldFinding(members []*member) *Incident {
 	attachment, pictureID := record.GetThumbnail()
 	record.HasThumbnail = attachment != "" || pictureID != ""
 	f.applyBriefing(record, deciding, getLast(roots).ID)
+	f.listUnnamedRoots(record, validRoots, deciding)
 	return record
 }

@@ -40,6 +40,8 @@ type folder struct {
 	byTopic   map[string][]*event.Record
 	decisions map[message.ID][]*event.Record // by the roots that they name
 	copies    map[message.ID][]*event.Record // of sightings, by the original
+	// overrulings caches the results of findOverrulingAction.
+	overrulings map[*event.Record]*event.Record
 }
 
 // Fold returns the incidents of records, which must have distinct IDs. The result is exact for each incident
@@ -67,8 +69,8 @@ func Fold(view Viewpoint, records []*event.Record) (incidents []*Incident) {
 	for topic, kind := range topics.All() {
 		if kind == event.KindMayday {
 			incidents = append(incidents, f.foldMaydays(f.byTopic[topic])...)
-		} else {
-			incidents = append(incidents, f.foldMarker(f.byTopic[topic]))
+		} else if marker := f.foldMarker(f.byTopic[topic]); marker != nil {
+			incidents = append(incidents, marker)
 		}
 	}
 	incidents = slices.Concat(incidents, f.foldSightings(sightings), f.foldReferences(records))
@@ -80,13 +82,15 @@ func Fold(view Viewpoint, records []*event.Record) (incidents []*Incident) {
 }
 
 func sortRecords(records iter.Seq[*event.Record]) []*event.Record {
-	return slices.SortedFunc(records, func(a, b *event.Record) int { return event.Compare(&a.Event, &b.Event) })
+	return slices.SortedFunc(records, compareRecords)
 }
+
+func compareRecords(a, b *event.Record) int { return event.Compare(&a.Event, &b.Event) }
 
 func newFolder(view Viewpoint, sorted []*event.Record) *folder {
 	f := &folder{
 		Viewpoint: view, byID: make(map[message.ID]*event.Record, len(sorted)), byTopic: map[string][]*event.Record{},
-		decisions: map[message.ID][]*event.Record{}, copies: map[message.ID][]*event.Record{},
+		decisions: map[message.ID][]*event.Record{}, copies: map[message.ID][]*event.Record{}, overrulings: map[*event.Record]*event.Record{},
 	}
 	for _, record := range sorted {
 		f.byID[record.ID] = record
@@ -94,7 +98,12 @@ func newFolder(view Viewpoint, sorted []*event.Record) *folder {
 			f.byTopic[topic] = append(f.byTopic[topic], record)
 		}
 	}
+	var extensions []*event.Record
 	for _, record := range sorted {
+		if record.IsExtension() {
+			extensions = append(extensions, record)
+			continue
+		}
 		if id := f.getOriginalID(record.ID); id != record.ID {
 			f.copies[id] = append(f.copies[id], record)
 		}
@@ -104,6 +113,7 @@ func newFolder(view Viewpoint, sorted []*event.Record) *folder {
 			}
 		}
 	}
+	f.addExtensions(extensions)
 	return f
 }
 

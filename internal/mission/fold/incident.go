@@ -111,6 +111,8 @@ type Incident struct {
 type Detail struct {
 	// RootIDs lists the incident's roots that MessageIDs omits.
 	RootIDs []string `json:"root_ids,omitempty"`
+	// EndSentAt is Incident.EndedAt by the clock of the author of that end.
+	EndSentAt time.Time `json:"end_sent_at,omitzero"`
 	// PersonID is the event.Event.PersonID of the sender of a mayday or an urgent message.
 	PersonID uint64 `json:"person_id,omitempty"`
 	// MaydayReaders holds, by message ID, the readers of the maydays, sightings, edits and answers that have fewer than the incident.
@@ -127,6 +129,8 @@ type Detail struct {
 	IsGranted bool `json:"granted,omitempty"`
 	// UngrantedIDs lists the first of those of RootIDs that they do not name.
 	UngrantedIDs []message.ID `json:"ungranted_ids,omitempty"`
+	// UnnamedIDs lists, on a command post, the roots whose other readers need an extension of the deciding action.
+	UnnamedIDs []message.ID `json:"unnamed_ids,omitempty"`
 	// NoticeDigests holds those of the deciding action and its updates.
 	NoticeDigests []string `json:"notice_digests,omitempty"`
 	// TeamChangeCount is that of the deciding action.

@@ -66,10 +66,15 @@ func (i *Incident) setEdit(edit MarkerEdit) {
 
 // foldMarker returns the latest of edits. A deleted marker keeps the content of the edit before. A marker stays visible
 // to everybody who got any of its edits, with the content of the latest one that each may read.
+// The result is nil if edits has only the headers of deletions.
 func (f *folder) foldMarker(edits []*event.Record) *Incident {
 	edits = omitReplacedEdits(edits)
 	latest := getLast(edits)
-	shown := latest
+	edits = slices.DeleteFunc(edits, func(edit *event.Record) bool { return edit.Has(event.Status) && edit.Body == nil })
+	if len(edits) == 0 {
+		return nil
+	}
+	shown := getLast(edits)
 	for _, edit := range edits {
 		if !edit.Has(event.End) {
 			shown = edit
@@ -79,7 +84,7 @@ func (f *folder) foldMarker(edits []*event.Record) *Incident {
 	record.ID, record.Origin, record.Cursor = MarkerPrefix+latest.Key, latest.Origin, latest.Cursor
 	record.setEdit(f.newMarkerEdit(shown, latest))
 	if latest.Has(event.End) {
-		record.State, record.EndedAt = StateCancelled, latest.ReceivedAt
+		record.State, record.EndedAt, record.EndSentAt = StateCancelled, latest.ReceivedAt, getEndTime(latest)
 		record.RemovedBy = &Remover{NewSender(f.Roster, &latest.Event), decodeBody[client.Marker](latest).Operator}
 	}
 	record.setPartReaders(shown.ID.String(), f.listReaders(shown))

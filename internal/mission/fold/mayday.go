@@ -120,15 +120,44 @@ func (f *folder) foldMaydays(topic []*event.Record) (incidents []*Incident) {
 		maydays = f.moveClosedFirst(maydays)
 		for index := range maydays {
 			if index == len(maydays)-1 || f.endsIncident(maydays[index], maydays[index+1:]) || f.separatesAssignments(maydays[start:index+1], maydays[index+1:]) {
-				record := f.foldEmergency(maydays[start:index+1], key.cancellation, key.personID)
-				if record.IsOpen() && hasUnorderedCancellation(maydays[index], cancellations, topic) {
-					record.Warnings = []string{UnorderedCancellationWarning}
+				for _, part := range f.separateClosed(maydays[start : index+1]) {
+					record := f.foldEmergency(part, key.cancellation, key.personID)
+					if record.IsOpen() && hasUnorderedCancellation(getLast(part), cancellations, topic) {
+						record.Warnings = []string{UnorderedCancellationWarning}
+					}
+					incidents = append(incidents, record)
 				}
-				incidents, start = append(incidents, record), index+1
+				start = index + 1
 			}
 		}
 	}
 	return incidents
+}
+
+// separateClosed returns maydays as one part, or as two if some are closed and no action names those together with an open one.
+// Only a mayday outside of them has then joined the two, and a handheld that may not read it must show the same incidents.
+func (f *folder) separateClosed(maydays []*event.Record) [][]*event.Record {
+	var closed, open []*event.Record
+	for _, mayday := range maydays {
+		if winner := f.getWinner(mayday.ID); isClosure(winner) {
+			closed = append(closed, mayday)
+		} else if winner != nil {
+			open = append(open, mayday)
+		}
+	}
+	if closed == nil || open == nil || f.namesAcross(closed, open) || f.namesAcross(open, closed) {
+		return [][]*event.Record{maydays}
+	}
+	parts := make([][]*event.Record, 2)
+	for _, mayday := range maydays {
+		follows := func(later *event.Record) bool { return precedes(mayday.ID, later.ID, later.Names) }
+		if winner := f.getWinner(mayday.ID); isClosure(winner) || winner == nil && slices.ContainsFunc(closed, follows) {
+			parts[0] = append(parts[0], mayday)
+		} else {
+			parts[1] = append(parts[1], mayday)
+		}
+	}
+	return parts
 }
 
 // hasUnorderedCancellation reports whether one of cancellations ends no mayday of topic, and is from another run of the
@@ -179,7 +208,6 @@ func (f *folder) endsIncident(mayday *event.Record, later []*event.Record) bool 
 // assignees, and no highest action names maydays on both sides. As with findings, two assignments never merge. An
 // assignee thus keeps its card even if it may not read the mayday whose closure separates the two at the posts.
 func (f *folder) separatesAssignments(earlier, later []*event.Record) bool {
-	isAssignment := func(action *event.Record) bool { return action != nil && action.Assignee != "" && !isClosure(action) }
 	first := f.getWinner(getLast(earlier).ID)
 	if !isAssignment(first) {
 		return false
@@ -230,6 +258,7 @@ func (f *folder) foldEmergency(maydays []*event.Record, cancellation *event.Reco
 	record, locating := f.newIncident(KindMayday, maydays...), maydays[0]
 	record.PersonID = personID
 	substitutes, positions := f.selectUnlisted(maydays), make([]int, len(maydays)) // positions has the indexes in record.Maydays
+	var listed []*event.Record
 	for index, root := range maydays {
 		mayday := newMaydayMessage(root)
 		if record.locateMayday(mayday) {
@@ -240,7 +269,7 @@ func (f *folder) foldEmergency(maydays []*event.Record, cancellation *event.Reco
 			record.RepeatedAt = mayday.RepeatedAt
 		}
 		if substitutes[index] < 0 {
-			positions[index], record.Maydays = len(record.Maydays), append(record.Maydays, mayday)
+			positions[index], record.Maydays, listed = len(record.Maydays), append(record.Maydays, mayday), append(listed, root)
 		} else {
 			first := &record.Maydays[positions[substitutes[index]]]
 			first.Text, record.RootIDs = TruncateMiddle(joinTexts([]MaydayMessage{*first, mayday}), message.MaxBodyBytes), append(record.RootIDs, mayday.ID)
@@ -263,11 +292,12 @@ func (f *folder) foldEmergency(maydays []*event.Record, cancellation *event.Reco
 	}
 	f.applyPosition(record, locating.Clock, end.PositionID)
 	f.applyBriefing(record, deciding, locating.ID)
+	f.listUnnamedRoots(record, listed, deciding)
 	return record
 }
 
 func (i *Incident) setCancelled(cancellation *event.Record) {
-	i.State, i.EndedAt, i.Cursor = StateCancelled, cancellation.ReceivedAt, max(i.Cursor, cancellation.Cursor)
+	i.State, i.EndedAt, i.EndSentAt, i.Cursor = StateCancelled, cancellation.ReceivedAt, getEndTime(cancellation), max(i.Cursor, cancellation.Cursor)
 }
 
 // locateMayday takes the maydays in order, and reports whether mayday gives the position. A phone's own earlier

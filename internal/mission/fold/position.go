@@ -88,7 +88,7 @@ func (f *folder) applyPosition(record *Incident, minClock uint64, endID message.
 	if record.IsOpen() {
 		latest = f.findLatestPosition(record)
 	}
-	if latest == nil || latest.Kind != event.KindPosition || latest.GetAddress() != record.Address || latest.Clock <= minClock {
+	if latest == nil || latest.Kind != event.KindPosition || latest.GetMaydayAddress() != record.Address || latest.Clock <= minClock {
 		return
 	}
 	body := decodeBody[event.Position](latest)

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/vuhara/swarmnet/client"
@@ -63,6 +64,8 @@ type TaskChange struct {
 	Assignee        string `json:"assignee,omitempty"`
 	AssigneeAddress string `json:"assignee_address,omitempty"`
 	Text            string `json:"text,omitempty"`
+	// RequestDigest identifies the request that has caused the step, if that had an idempotency key.
+	RequestDigest string `json:"request_digest,omitempty"`
 	// Basis is what the author of an answer knew of the task's subject.
 	Basis TaskBasis `json:"basis,omitzero"`
 	// Marker is a copy of the assigned marker or sector, which the assignee may not have.
@@ -103,6 +106,11 @@ type Task struct {
 
 // IsOpen reports whether the assignee still has the task, which may be done.
 func (t *Task) IsOpen() bool { return !t.IsReleased && (t.Marker == nil || !t.Marker.Deleted) }
+
+// HasRequest reports whether digest is the RequestDigest of a step.
+func (t *Task) HasRequest(digest string) bool {
+	return digest != "" && slices.ContainsFunc(t.Steps, func(step TaskStep) bool { return step.RequestDigest == digest })
+}
 
 // SetBasis sets Basis and IsOutdated.
 func (t *Task) SetBasis(basis TaskBasis) {
@@ -197,6 +205,9 @@ func FoldIncidentTask(record *Incident, listSteps func(taskID string) []TaskStep
 	var steps []TaskStep
 	for _, action := range record.Actions[start:] {
 		task.ActionIDs, steps = append(task.ActionIDs, action.MessageID), append(steps, listSteps(action.MessageID)...)
+		if action.Text != "" {
+			task.Text = strings.TrimPrefix(task.Text+"\n"+action.Text, "\n")
+		}
 	}
 	task.addAnswers(steps)
 	task.SetBasis(TaskBasis{MessageIDs: record.MessageIDs, DetectionCount: record.DetectionCount})

@@ -72,7 +72,8 @@ func digestNotice(contacts *roster.Roster, record *fold.Incident) string {
 // do it, so no post is responsible for an assignee and nothing is stored about what is due.
 func (l *Log) followAssignments(ctx context.Context) (err error) {
 	contacts, self := l.handheld.GetRoster(), l.handheld.GetContact()
-	var revokedNames []string
+	err = l.checkTaskAssignees(ctx, contacts)
+	revokedNames := slices.Clone(l.tasks.revokedAssignees)
 	startedAt := time.Now()
 	for _, id := range slices.Sorted(maps.Keys(l.assignments)) {
 		current := l.assignments[id]
@@ -182,29 +183,38 @@ func (l *Log) sendAutomatic(ctx context.Context, request message.Request, option
 	return err
 }
 
-// reportUnpairedAssignee tells the assigning command post, or else the first, if record is assigned to a phone of this
-// handheld that is not paired.
+// reportUnpairedAssignee is reportUnpairedPhone for the assignee of record.
 func (l *Log) reportUnpairedAssignee(ctx context.Context, contacts *roster.Roster, record *fold.Incident) error {
-	scope, self, deciding := event.ParseScope(record.AssigneeAddress), l.viewpoint.Self, record.GetDecidingAction()
-	isPaired := slices.ContainsFunc(contacts.Phones, func(phone roster.Contact) bool {
-		return phone.ID == self && identity.FoldCallsign(phone.Phone) == identity.FoldCallsign(scope.Name)
-	})
-	if scope.Kind != event.ScopePerson || scope.Name == "" || isPaired || !slices.Contains(event.ListMembers(contacts, scope), self) || !record.IsOpen() || record.Briefing.EndState != "" {
+	if !record.IsOpen() || record.Briefing.EndState != "" {
 		return nil
 	}
-	post, subject := event.ParseIDs(deciding.MessageID)[0].Sender.ID, record.FormatSubject(record.GetSharedText()) // the owner of this handheld sees the notice
+	subject := record.FormatSubject(record.GetSharedText()) // the owner of this handheld sees the notice
 	if record.Kind == fold.KindReference {
 		subject = fmt.Sprintf("%.300s", record.Briefing.Subject)
 	}
+	return l.reportUnpairedPhone(ctx, contacts, record.AssigneeAddress, record.GetDecidingAction().MessageID, subject, "message "+record.GetLatestMessageID())
+}
+
+// reportUnpairedPhone tells the command post that has sent assignmentID if address is a phone of this handheld that is not
+// paired. Without that post it tells the first one, which may not know the incident and therefore gets fallbackSubject.
+func (l *Log) reportUnpairedPhone(ctx context.Context, contacts *roster.Roster, address, assignmentID, subject, fallbackSubject string) error {
+	scope, self := event.ParseScope(address), l.viewpoint.Self
+	isPaired := slices.ContainsFunc(contacts.Phones, func(phone roster.Contact) bool {
+		return phone.ID == self && identity.FoldCallsign(phone.Phone) == identity.FoldCallsign(scope.Name)
+	})
+	if scope.Kind != event.ScopePerson || scope.Name == "" || isPaired || !slices.Contains(event.ListMembers(contacts, scope), self) {
+		return nil
+	}
+	post := event.ParseIDs(assignmentID)[0].Sender.ID
 	if posts := contacts.ListCommandPosts(); !slices.Contains(posts, post) {
 		if len(posts) == 0 {
 			return nil // the next roster causes another check
 		}
-		post, subject = posts[0], "message "+record.GetLatestMessageID() // another post may not know the incident
+		post, subject = posts[0], fallbackSubject
 	}
-	notice := service.NewAssigneeNotice(contacts.GetPhone(self, scope.Name), l.handheld.GetRevokedPairingID(scope.Name), message.Phone{Handheld: post}, deciding.MessageID, subject)
+	notice := service.NewAssigneeNotice(contacts.GetPhone(self, scope.Name), l.handheld.GetRevokedPairingID(scope.Name), message.Phone{Handheld: post}, assignmentID, subject)
 	if err := l.sendAutomatic(ctx, notice, replica.Options{}); err != nil {
-		return fmt.Errorf("tell %s that the assignee %s is not paired: %w", post, record.AssigneeAddress, err)
+		return fmt.Errorf("tell %s that the assignee %s is not paired: %w", post, address, err)
 	}
 	return nil
 }

@@ -33,11 +33,12 @@ type entry struct {
 	cursor          uint64
 
 	// The remaining fields are not on a page.
-	order        float64 // see getOrder
-	readers      []string
-	answered     []string // the addresses on this handheld that its actions concern
-	isAssigned   bool     // its deciding action is open and has an assignee
-	changeNumber uint64   // the index's changeCount at its latest change
+	order          float64 // see getOrder
+	readers        []string
+	answered       []string // the addresses on this handheld that its actions concern
+	isAssigned     bool     // its deciding action is open and has an assignee
+	needsExtension bool     // see fold.Detail.UnnamedIDs
+	changeNumber   uint64   // the index's changeCount at its latest change
 	// record is set for an open mayday or assignment, so that no failing disk hides one.
 	record *fold.Incident
 }
@@ -57,7 +58,7 @@ func (e *entry) isVisibleTo(phone string) bool { return fold.HasReader(e.readers
 
 // isResident reports whether the entry stays in memory. A page has only findings that concern no person in particular.
 func (e *entry) isResident() bool {
-	return e.kind != fold.KindSurvivor || e.readers != nil || e.answered != nil || e.isAssigned
+	return e.kind != fold.KindSurvivor || e.readers != nil || e.answered != nil || e.isAssigned || e.needsExtension
 }
 
 // getRank orders incidents by importance. A survivor incident's rank is its probability until it has a verdict
@@ -135,7 +136,7 @@ func newEntry(record *fold.Incident, view fold.Viewpoint) *entry {
 		id: record.ID, kind: record.Kind, state: record.State, status: record.Status, verdict: record.Verdict, address: record.Address,
 		assigneeAddress: record.AssigneeAddress, batchID: record.GetBatchID(), at: record.At, probability: record.Probability, recurrenceRank: record.Rank, readers: record.Readers,
 		revision: record.Revision, cursor: record.Cursor, isAssigned: record.Assignee != "" && record.Status != client.ResponseClosed,
-		keys: slices.DeleteFunc(listRootIDs(record), func(id string) bool { return id == record.ID }),
+		keys: slices.DeleteFunc(listRootIDs(record), func(id string) bool { return id == record.ID }), needsExtension: record.UnnamedIDs != nil,
 	}
 	for _, address := range listAnswered(record) {
 		if scope := event.ParseScope(address); event.Intersects(view.Membership.Past, scope) || added.isAssigned && address == record.AssigneeAddress {

@@ -127,6 +127,7 @@ type Log struct {
 	writeErr     error
 	tracker      positionTracker
 	assignments  assignmentTable
+	extensions   extensionTable
 	evictor      evictor
 	rebuilder    rebuilder
 	// maydayOutlines has every mayday that an incident has had.
@@ -139,7 +140,7 @@ func New(handheld Handheld, logger *slog.Logger) *Log {
 		handheld: handheld, logger: logger, changes: changeQueue{hasStoredChanges: true},
 		wakeups: make(chan struct{}, 1), refreshRequests: make(chan chan error), unreadableIDs: make(chan []string, 1), loaded: make(chan struct{}), changed: make(chan struct{}),
 		ground: groundMap{shown: &coverage.Map{}, withdrawnJobs: jobSet{}, redrawRequests: make(chan struct{}, 1), redrawn: make(chan struct{}, 1)},
-		index:  newIndex(), unwritten: map[string]store.Operation{}, tracker: newPositionTracker(), assignments: assignmentTable{},
+		index:  newIndex(), unwritten: map[string]store.Operation{}, tracker: newPositionTracker(), assignments: assignmentTable{}, extensions: extensionTable{},
 		tasks:          taskTable{steps: map[string][]fold.TaskStep{}},
 		failed:         failedChanges{records: map[message.ID]*event.Record{}, provisional: map[string]*fold.Incident{}},
 		maydayOutlines: map[message.ID]fold.MaydayOutline{},
@@ -212,7 +213,7 @@ func (l *Log) followChanges(ctx context.Context) {
 			l.index.changeCount++ // the console requests the image again
 			l.mutex.Unlock()
 		case <-maintenance:
-			maintenance, maintenanceErr = nil, errors.Join(l.trackPositions(ctx), l.followAssignments(ctx), l.followTasks(ctx), l.repeatOverruledAnswers(ctx), l.copyOwnMaydays(ctx), l.evictIncidents(ctx))
+			maintenance, maintenanceErr = nil, errors.Join(l.trackPositions(ctx), l.followAssignments(ctx), l.extendActions(ctx), l.followTasks(ctx), l.repeatOverruledAnswers(ctx), l.copyOwnMaydays(ctx), l.evictIncidents(ctx))
 			l.writeChanges(ctx)
 		case <-ctx.Done():
 		}
@@ -228,7 +229,7 @@ func (l *Log) followChanges(ctx context.Context) {
 			maintenance = time.After(retryDelay)
 		case len(l.unwritten) > 0 || l.tasks.isFollowUpDue || l.tasks.isRepeatDue:
 			maintenance = time.After(writeDelay)
-		case len(l.tracker.records)+len(l.assignments) > 0 || l.revokedAssignees != nil || l.isEvicting():
+		case len(l.tracker.records)+len(l.assignments)+len(l.extensions) > 0 || l.tasks.hasUnfinishedTasks || l.revokedAssignees != nil || l.isEvicting():
 			maintenance = time.After(trackingInterval)
 		}
 	}
@@ -414,7 +415,7 @@ func (l *Log) GetProgress() Progress {
 		progress.Faults = append(progress.Faults, "The incident log lost "+fold.FormatCount(l.status.LostCount, "record")+" to disk damage; other handhelds supply what they have")
 	}
 	for _, name := range l.revokedAssignees {
-		progress.Faults = append(progress.Faults, "The assignee "+name+" is revoked and has no replacement: assign its open incidents to somebody else")
+		progress.Faults = append(progress.Faults, "The assignee "+name+" is revoked and has no replacement: assign its open incidents and tasks to somebody else")
 	}
 	return progress
 }

@@ -59,17 +59,19 @@ func (l *Log) watchIncident(record *fold.Incident, isChanged bool) {
 		for _, id := range record.MessageIDs {
 			delete(l.tracker.firstFixes, id)
 		}
-	case record.Kind == fold.KindMayday && (isOwn || record.Position == nil),
+	case record.Kind == fold.KindMayday && (l.viewpoint.IsOwn(record.SenderID) || record.Position == nil),
 		record.Kind == fold.KindMessage && isOwn && (record.Assignee != "" || record.Position == nil && !record.IsPrivate),
 		record.Kind == fold.KindMessage && record.Position == nil && l.handheld.GetContact().IsCommandPost:
 		l.tracker.records[record.ID] = record
 	}
 	l.assignments.watch(record, l.viewpoint, isChanged)
+	l.extensions.watch(record, l.viewpoint, isChanged)
 }
 
 func (l *Log) unwatchIncident(id string) {
 	delete(l.tracker.records, id)
 	delete(l.assignments, id)
+	delete(l.extensions, id)
 }
 
 // listReportedPositions returns the newest position report of each address. It omits a source that fails.
@@ -142,9 +144,12 @@ func (l *Log) trackPositions(ctx context.Context) (err error) {
 	own := map[string][]*fold.Incident{}
 	getReports := sync.OnceValue(func() map[string]service.PositionReport { return l.listReportedPositions(ctx) })
 	var locatedIDs []message.ID
+	hasInherited := false
 	for _, record := range l.tracker.records {
 		if record.SenderID == l.viewpoint.Self {
 			own[record.Address] = append(own[record.Address], record)
+		} else if record.Kind == fold.KindMayday && l.viewpoint.IsOwn(record.SenderID) {
+			hasInherited = true
 		}
 		if l.addReportedPosition(ctx, new(*record), getReports) {
 			locatedIDs = append(locatedIDs, event.ParseIDs(record.ID)...)
@@ -154,6 +159,9 @@ func (l *Log) trackPositions(ctx context.Context) (err error) {
 		r := l.beginRefold(ctx)
 		r.request(locatedIDs...)
 		err = r.run()
+	}
+	if hasInherited && !l.handheld.GetContact().IsRevoked {
+		err = errors.Join(err, l.trackInheritedMaydays(ctx, own))
 	}
 	if len(own) == 0 || l.handheld.GetContact().IsRevoked {
 		return err
@@ -227,21 +235,27 @@ func (l *Log) sendPosition(ctx context.Context, report service.PositionReport, r
 	}) {
 		return nil
 	}
+	report.Position, report.Age = position, age
+	return l.publishPosition(ctx, report, records, replica.Options{})
+}
+
+// publishPosition sends the position of report for records, which have one address.
+func (l *Log) publishPosition(ctx context.Context, report service.PositionReport, records []*fold.Incident, options replica.Options) error {
+	address, position, age := records[0].Address, report.Position, report.Age
 	request := message.Request{
 		Content:    message.Content{ContentType: event.ContentTypePosition, Urgent: true, SenderPhone: report.Phone},
 		Recipients: l.handheld.GetRoster().GetAudience(l.viewpoint.Self),
 	}
 	request.Body, _ = json.Marshal(event.Position{Position: position, FixedAt: fold.GetValidTime(time.Now().UTC().Add(-max(0, age)).Truncate(time.Millisecond))}) // a valid position is finite
-	l.tracker.sentAt[report.Address()] = time.Now()
-	var options replica.Options
+	l.tracker.sentAt[address] = time.Now()
 	for _, record := range records {
 		options.MinClock = max(options.MinClock, record.LocatedClock+1)
 		options.Names = append(options.Names, event.ParseIDs(record.MessageIDs...)...)
 	}
 	slices.SortFunc(options.Names, event.CompareIDs) // see event.Register
 	if err := l.sendAutomatic(ctx, request, options); err != nil {
-		return fmt.Errorf("send the position of %s: %w", report.Address(), err)
+		return fmt.Errorf("send the position of %s: %w", address, err)
 	}
-	l.tracker.unfolded[report.Address()] = position
+	l.tracker.unfolded[address] = position
 	return nil
 }

@@ -55,8 +55,10 @@ type Query struct {
 	Order, Group          string
 	Before                uint64 // a revision
 	Offset, Limit         uint64
-	text                  string // folded
-	omitsSectors          bool   // a grid has hundreds, so a parsed query lists them only if it has their kind or a text
+	// GetMarkerStatus, unless it is nil, returns the status by which Status selects a marker or a sector.
+	GetMarkerStatus func(id string) client.ResponseStatus
+	text            string // folded
+	omitsSectors    bool   // a grid has hundreds, so a parsed query lists them only if it has their kind or a text
 }
 
 // ParseQuery reads the parameters of a listing. An empty value is the same as none.
@@ -129,6 +131,9 @@ func (q *Query) matchesStatus(e *entry) bool {
 		return e.isOpen()
 	case StatusEnded:
 		return e.state != fold.StateActive
+	}
+	if q.GetMarkerStatus != nil && (e.kind == fold.KindMarker || e.kind == fold.KindSector) {
+		return string(q.GetMarkerStatus(e.id)) == q.Status && e.state == fold.StateActive
 	}
 	return string(e.status) == q.Status && (e.state == fold.StateActive || e.status == client.ResponseClosed)
 }

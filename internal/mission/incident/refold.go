@@ -160,7 +160,7 @@ func (r *refold) readEvents() error {
 		case record.Kind == event.KindMarker:
 			ids = append(ids, fold.MarkerPrefix+record.Key)
 		case record.Kind == event.KindPosition:
-			for _, open := range r.index.openByAddress[record.GetAddress()] {
+			for _, open := range r.index.openByAddress[record.GetMaydayAddress()] {
 				ids = append(ids, open.id)
 			}
 		case record.Kind == event.KindCancellation: // its topic leads to no mayday whose record is damaged
@@ -295,6 +295,7 @@ func (r *refold) commit() error {
 	r.storePages(pages)
 	r.storeGround(ground)
 	r.storeTaskSteps(changed)
+	r.storeMarkerEdits()
 	r.mutex.Unlock()
 	for _, record := range removed {
 		r.unwatchIncident(record.ID)

@@ -121,13 +121,9 @@ func (l *Log) Respond(ctx context.Context, request ResponseRequest, idempotencyK
 	if err != nil {
 		return nil, err
 	}
-	digest := ""
-	if idempotencyKey != "" {
-		encoded, _ := json.Marshal([]any{idempotencyKey, request}) // strings always encode
-		digest = fmt.Sprintf("%.8x", sha256.Sum256(encoded))
-		if slices.ContainsFunc(record.Actions, func(taken fold.Action) bool { return taken.RequestDigest == digest }) {
-			return record, nil
-		}
+	digest := digestRequest(idempotencyKey, request)
+	if digest != "" && slices.ContainsFunc(record.Actions, func(taken fold.Action) bool { return taken.RequestDigest == digest }) {
+		return record, nil
 	}
 	response, err := buildResponse(l.handheld.GetRoster(), record, request)
 	if err != nil {
@@ -146,18 +142,36 @@ func (l *Log) Respond(ctx context.Context, request ResponseRequest, idempotencyK
 // awaitSentResponses is applyPendingTo that also waits for the responses that are not yet on disk. Their requests
 // may have ended, and a further response must not get the same sequence number.
 func (l *Log) awaitSentResponses(ctx context.Context, id string) error {
+	return l.awaitSentEvents(ctx, id, func(status replica.Status) bool { return status.HasPendingAction })
+}
+
+// awaitSentTasks is awaitSentResponses for the changes of tasks and sectors.
+func (l *Log) awaitSentTasks(ctx context.Context) error {
+	return l.awaitSentEvents(ctx, "", func(status replica.Status) bool { return status.HasPendingTask })
+}
+
+// digestRequest identifies a request with its idempotency key. It returns "" for an empty key.
+func digestRequest(idempotencyKey string, request any) string {
+	if idempotencyKey == "" {
+		return ""
+	}
+	encoded, _ := json.Marshal([]any{idempotencyKey, request}) // strings always encode
+	return fmt.Sprintf("%.8x", sha256.Sum256(encoded))
+}
+
+func (l *Log) awaitSentEvents(ctx context.Context, id string, hasPending func(replica.Status) bool) error {
 	for timeout := time.After(pendingResponseTimeout); ; {
 		err := l.applyPendingTo(ctx, id)
 		l.mutex.RLock()
-		hasPendingAction := l.status.HasPendingAction
+		isPending := hasPending(l.status)
 		l.mutex.RUnlock()
-		if err != nil || !hasPendingAction {
+		if err != nil || !isPending {
 			return err
 		}
 		select {
 		case <-time.After(pendingResponsePollInterval):
 		case <-timeout:
-			return fmt.Errorf("%w: an earlier response has waited for the disk for %v, so this one was not sent", store.ErrFull, pendingResponseTimeout)
+			return fmt.Errorf("%w: an earlier request has waited for the disk for %v, so this one was not sent", store.ErrFull, pendingResponseTimeout)
 		}
 	}
 }
@@ -188,7 +202,7 @@ func getLastSequence(record *fold.Incident) (sequence uint32) {
 }
 
 func buildResponse(contacts *roster.Roster, record *fold.Incident, request ResponseRequest) (client.Response, error) {
-	response := client.Response{Sequence: getLastSequence(record) + 1, Status: request.Status, Assignee: record.Assignee, AssigneeAddress: record.AssigneeAddress, Text: request.Text, Operator: request.Operator}
+	response := client.Response{Status: request.Status, Assignee: record.Assignee, AssigneeAddress: record.AssigneeAddress, Text: request.Text, Operator: request.Operator}
 	if request.Assignee != nil {
 		assigned, err := resolveAssignee(contacts, *request.Assignee)
 		if err != nil {
@@ -198,6 +212,7 @@ func buildResponse(contacts *roster.Roster, record *fold.Incident, request Respo
 	} else if response.Status == client.ResponseAcknowledged && response.Assignee != "" {
 		response.Status = client.ResponseAssigned
 	}
+	response.Sequence = event.GetNextSequence(getLastSequence(record), response.AssigneeAddress != record.AssigneeAddress)
 	response.Verdict = *cmp.Or(request.Verdict, &record.Verdict)
 	if response.Verdict == client.VerdictNotPerson && response.Status != client.ResponseClosed {
 		response.Verdict = ""

@@ -45,11 +45,11 @@ func (l *Log) MeasureSector(record *fold.Incident) coverage.Share {
 	return l.ground.shown.Measure(l.handheld.GetRoster().Origin, record.Marker.Outline, sector.MaxSideM)
 }
 
-// sendMarker sends to the command posts and addresses.
-func (l *Log) sendMarker(ctx context.Context, marker client.Marker, addresses ...string) error {
+// sendMarker sends to the command posts, and to everybody who has an earlier edit.
+func (l *Log) sendMarker(ctx context.Context, marker client.Marker) error {
 	content, err := client.NewContent(marker)
 	if err == nil {
-		request := l.addressGroups(addresses...)
+		request := l.addressGroups()
 		request.ContentType, request.Body = content.ContentType, content.Data
 		_, err = l.handheld.SendEvent(ctx, request, replica.Options{})
 	}
@@ -101,7 +101,7 @@ func adoptSectorUIDs(sectors []client.Marker, existing []*fold.Incident) []clien
 }
 
 func (l *Log) addSectors(ctx context.Context, sectors []client.Marker, operator string) (ids []string, addedCount int, err error) {
-	if err := cmp.Or(validateOperator(operator), l.applyPending(ctx)); err != nil {
+	if err := cmp.Or(validateOperator(operator), l.awaitSentTasks(ctx)); err != nil {
 		return nil, 0, err
 	}
 	existing, err := l.listSectors(ctx)
@@ -165,7 +165,10 @@ func (l *Log) UpdateSectorDescriptions(ctx context.Context, sectors []client.Mar
 
 // getUnassignedSector refuses a sector on which somebody is working.
 func (l *Log) getUnassignedSector(ctx context.Context, id string) (*fold.Incident, error) {
-	record, err := l.getCurrentIncident(ctx, id)
+	if err := l.awaitSentTasks(ctx); err != nil {
+		return nil, err
+	}
+	record, err := l.getFoldedIncident(ctx, id)
 	if err != nil {
 		return nil, err
 	}
@@ -179,14 +182,9 @@ func (l *Log) getUnassignedSector(ctx context.Context, id string) (*fold.Inciden
 	return record, nil
 }
 
-// deleteSector also tells the team of a rescuer who has drawn the sector in TAK.
 func (l *Log) deleteSector(ctx context.Context, record *fold.Incident, operator string) error {
-	addresses := []string{record.SenderID.String()}
-	if record.Team != "" {
-		addresses = append(addresses, client.AddressTeamPrefix+record.Team)
-	}
 	marker := record.GetMarker()
-	if err := l.sendMarker(ctx, client.Marker{UID: marker.UID, CoTType: marker.CoTType, Deleted: true, Operator: operator}, addresses...); err != nil {
+	if err := l.sendMarker(ctx, client.Marker{UID: marker.UID, CoTType: marker.CoTType, Deleted: true, Operator: operator}); err != nil {
 		return err
 	}
 	return l.applyPending(ctx)

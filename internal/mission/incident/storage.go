@@ -31,6 +31,7 @@ const (
 	groundPrefix        = "view/ground/"   // event ID: a storedGround
 	maydayPrefix        = "view/mayday/"   // a fold.MaydayOutline in JSON: empty; see lost_mayday.go
 	taskPrefix          = "view/task/"     // event ID: a fold.TaskStep
+	editPrefix          = "view/edit/"     // event ID: empty; see storeMarkerEdits
 	teamDependentPrefix = "view/team/"     // event ID: empty; see fold.ListTeamDependents
 )
 

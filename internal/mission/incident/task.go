@@ -35,6 +35,10 @@ type taskTable struct {
 	isFollowUpDue bool
 	// isRepeatDue is set, by that goroutine, if an own answer may be overruled; see repeatOverruledAnswers.
 	isRepeatDue bool
+	// The next fields belong to that goroutine too; see checkTaskAssignees.
+	checkedRoster      *roster.Roster
+	hasUnfinishedTasks bool
+	revokedAssignees   []string
 	// sendMutex makes each change of a task or a sector see the previous one.
 	sendMutex sync.Mutex
 }
@@ -44,7 +48,7 @@ func (t *taskTable) addStep(step fold.TaskStep) bool {
 	if slices.ContainsFunc(t.steps[step.TaskID], func(other fold.TaskStep) bool { return other.MessageID == step.MessageID }) {
 		return false
 	}
-	t.steps[step.TaskID], t.isFollowUpDue = append(t.steps[step.TaskID], step), true
+	t.steps[step.TaskID], t.isFollowUpDue, t.checkedRoster = append(t.steps[step.TaskID], step), true, nil
 	return true
 }
 
@@ -177,6 +181,8 @@ type TaskRequest struct {
 	Assignee string `json:"assignee"`
 	Text     string `json:"text"`
 	Operator string `json:"operator"`
+	// IdempotencyKey, if set, makes a repeated request return its task, also once that has ended.
+	IdempotencyKey string `json:"-"`
 }
 
 // AssignTask gives a marker or a sector a further assignee. A repeated request returns the task that is not yet done.
@@ -190,7 +196,14 @@ func (l *Log) AssignTask(ctx context.Context, request TaskRequest) (*fold.Task, 
 	}
 	l.tasks.sendMutex.Lock()
 	defer l.tasks.sendMutex.Unlock()
-	record, err := l.getCurrentIncident(ctx, request.Incident)
+	if err := l.awaitSentTasks(ctx); err != nil {
+		return nil, err
+	}
+	tasks, digest := l.listMarkerTasks(), digestRequest(request.IdempotencyKey, request)
+	if index := slices.IndexFunc(tasks, func(task *fold.Task) bool { return task.HasRequest(digest) }); index >= 0 {
+		return tasks[index], nil
+	}
+	record, err := l.getFoldedIncident(ctx, request.Incident)
 	switch {
 	case err != nil:
 		return nil, err
@@ -199,7 +212,7 @@ func (l *Log) AssignTask(ctx context.Context, request TaskRequest) (*fold.Task, 
 	case record.State != fold.StateActive:
 		return nil, fmt.Errorf("%w: it is deleted", ErrChanged)
 	}
-	for _, task := range l.listMarkerTasks() {
+	for _, task := range tasks {
 		if task.IncidentID == record.ID && task.AssigneeAddress == assigned.address && task.IsOpen() && task.State != fold.TaskDone {
 			if task.Text != request.Text {
 				return nil, fmt.Errorf("%w: %s already has it; release that task first, or send the text as a message", ErrChanged, assigned.name)
@@ -209,6 +222,7 @@ func (l *Log) AssignTask(ctx context.Context, request TaskRequest) (*fold.Task, 
 	}
 	id, err := l.sendTaskChange(ctx, "", assigned.address, fold.TaskChange{
 		State: fold.TaskAssigned, Operator: request.Operator, Assignee: assigned.name, AssigneeAddress: assigned.address, Text: request.Text, Marker: copyMarker(record),
+		RequestDigest: digest,
 	})
 	if err != nil {
 		return nil, err
@@ -231,6 +245,8 @@ func (l *Log) getCurrentTask(ctx context.Context, person *roster.Contact, id str
 type TaskAnswer struct {
 	State    fold.TaskState `json:"state"`
 	Operator string         `json:"operator"`
+	// IdempotencyKey, if set, keeps a repeated request from replacing a later answer.
+	IdempotencyKey string `json:"-"`
 }
 
 // AnswerTask sends the answer of person to its own task id. With a nil person, it acts as the command post, which may
@@ -245,10 +261,16 @@ func (l *Log) AnswerTask(ctx context.Context, person *roster.Contact, id string,
 	}
 	l.tasks.sendMutex.Lock()
 	defer l.tasks.sendMutex.Unlock()
+	if err := l.awaitSentTasks(ctx); err != nil {
+		return nil, err
+	}
 	task, err := l.getCurrentTask(ctx, person, id)
+	digest := digestRequest(answer.IdempotencyKey, answer)
 	switch {
 	case err != nil:
 		return nil, err
+	case task.HasRequest(digest):
+		return task, nil
 	case isRelease && task.Marker == nil:
 		return nil, fmt.Errorf("%w: the assignee of a %s is released with a response", message.ErrInvalidRequest, task.Kind)
 	case isRelease && task.IsReleased, task.State == answer.State && !task.IsOutdated && l.isCurrent(getLast(task.Steps)):
@@ -256,7 +278,7 @@ func (l *Log) AnswerTask(ctx context.Context, person *roster.Contact, id string,
 	case !isRelease && !task.IsOpen():
 		return nil, fmt.Errorf("%w: the task has ended", ErrChanged)
 	}
-	change := fold.TaskChange{TaskID: getLast(task.ActionIDs), State: answer.State, Sequence: task.GetNextSequence(), Operator: answer.Operator, Basis: task.Basis}
+	change := fold.TaskChange{TaskID: getLast(task.ActionIDs), State: answer.State, Sequence: task.GetNextSequence(), Operator: answer.Operator, Basis: task.Basis, RequestDigest: digest}
 	if _, err := l.sendTaskChange(ctx, cmp.Or(person, &roster.Contact{}).Phone, task.AssigneeAddress, change); err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package incident
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -157,7 +158,7 @@ func (l *Log) checkFolded(isNeeded func(*event.Record) bool) error {
 // checkActionsFolded fails if record lacks an action that the handheld has. A further one would get the same sequence number.
 func (l *Log) checkActionsFolded(record *fold.Incident) error {
 	return l.checkFolded(func(action *event.Record) bool {
-		isShown := func(taken fold.Action) bool { return taken.MessageID == action.ID.String() }
+		isShown := func(taken fold.Action) bool { return taken.MessageID == cmp.Or(action.ActionID, action.ID).String() }
 		isNamed := func(id message.ID) bool { return slices.Contains(record.MessageIDs, id.String()) }
 		return action.Kind == event.KindAction && slices.ContainsFunc(action.Names, isNamed) && !slices.ContainsFunc(record.Actions, isShown)
 	})

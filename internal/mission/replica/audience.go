@@ -52,10 +52,10 @@ func (a audience) includes(other audience) bool {
 }
 
 // grantTo returns the audience in which assignee gets a root of a. It is served by the command posts or, for a private
-// root, by its holders. The result is false if a has the assignee anyway.
+// root, by its holders. The result is false if a has the assignee anyway, and is no bulk set, which a full log does not fetch.
 func (a audience) grantTo(assignee event.Scope) (_ audience, isNeeded bool) {
 	scopes := []event.Scope{assignee.ToHandhelds()}
-	if a.includes(audience{scopes: scopes}) {
+	if !a.isBulk && a.includes(audience{scopes: scopes}) {
 		return audience{}, false
 	}
 	if event.IncludesPosts(a.scopes) {

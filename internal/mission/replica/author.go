@@ -37,11 +37,12 @@ type Options struct {
 	MinClock uint64
 	// Clock, unless it is zero, is the event's whatever the handheld knows.
 	Clock uint64
-	// Inherited is the mayday that an event.ContentTypeCancellation ends, and Except lists those that it leaves open.
+	// Inherited is the mayday that an event.ContentTypeCancellation ends or that a position locates. Except lists those that a cancellation leaves open.
 	Inherited *event.Event
 	Except    []message.ID
 	// The remaining fields belong to a response. Its message carries the events of AttachedIDs and their ends, as far as they fit.
 	PositionID   message.ID
+	ActionID     message.ID // makes an action an extension of that one
 	NoticeDigest string
 	IsBatch      bool
 	AttachedIDs  []message.ID
@@ -78,19 +79,22 @@ func (r *Replica) Prepare(request message.Request, options Options) (message.Req
 	t, contacts := r.beginTransaction(), r.config.GetRoster()
 	e.ID.Sender.ID, e.Team, e.PositionID, e.NoticeDigest = r.self, contacts.GetContact(r.self).Team, options.PositionID, options.NoticeDigest
 	e.Scopes = event.ListRequestScopes(contacts, r.self, request, &e)
-	if options.IsBatch {
+	if e.ActionID = cmp.Or(options.ActionID, e.ActionID); options.IsBatch {
 		e.Traits |= event.Batch
 	}
 	options.PairedID = cmp.Or(options.PairedID, new(r.config.GetPersonID(e.Phone)))
 	if slices.Contains([]event.Kind{event.KindMayday, event.KindCancellation, event.KindMessage, event.KindPosition}, e.Kind) {
 		r.setPerson(t, &e, *options.PairedID)
 	}
+	if e.Kind == event.KindPosition && options.Inherited != nil {
+		e.Key, e.PersonID, e.Traits = options.Inherited.GetAddress(), options.Inherited.PersonID, event.Register
+	}
 	if !e.IsDecision() {
 		e.Clock = r.getNextClock(t, &e)
 	}
 	e.Clock = cmp.Or(options.Clock, max(e.Clock, options.MinClock))
 	switch {
-	case options.Inherited != nil:
+	case e.Kind == event.KindCancellation && options.Inherited != nil:
 		prepareInheritedCancellation(t, &e, options)
 	case e.Kind == event.KindMayday || e.Kind == event.KindCancellation:
 		r.prepareMayday(t, &e, &request, options)
@@ -98,7 +102,7 @@ func (r *Replica) Prepare(request message.Request, options Options) (message.Req
 			e.Key = options.Origin
 		}
 	case e.Kind == event.KindMarker:
-		addField(&request, "version", e.Clock)
+		r.prepareMarker(t, &e, &request, options)
 	}
 	if options.Names != nil {
 		e.Names = options.Names
@@ -126,16 +130,11 @@ func addField(request *message.Request, name string, value any) {
 // getNextClock orders a person's maydays, urgent messages and positions with each other, and the edits of a marker.
 func (r *Replica) getNextClock(t *transaction, e *event.Event) uint64 {
 	clock := max(r.author.lastClock+1, uint64(max(0, r.getWallTime().UnixMilli())))
-	topics := []string{event.GetMaydayTopic(e.GetAddress()), event.GetPositionTopic(e.GetAddress())}
+	topics := []string{event.GetMaydayTopic(e.GetMaydayAddress()), event.GetPositionTopic(e.GetMaydayAddress())}
 	if e.Kind == event.KindMarker {
 		topics = []string{e.GetTopic()}
 	} else if e.Has(event.Bulk) {
 		topics = nil
-	}
-	for _, pending := range r.author.pending.All() {
-		if pending.Kind == event.KindMarker && pending.Key == e.Key {
-			clock = max(clock, pending.Clock+1)
-		}
 	}
 	for _, topic := range topics {
 		for _, entry := range t.getLinks(topic) {
@@ -248,7 +247,7 @@ func listAttachments(t *transaction, ids []message.ID) (attached []*storedEvent)
 // signEvent implements message.Request.BuildEvent. The event shares the write of its message, so neither exists without the other.
 func (r *Replica) signEvent(e event.Event, request message.Request, options Options, attached []*storedEvent, maxBytes int) ([]byte, []store.Operation, error) {
 	var body []byte
-	if !e.Has(event.Status) || e.Kind == event.KindAction {
+	if !e.Has(event.Status) || e.Kind == event.KindAction || e.Kind == event.KindMarker {
 		body = append([]byte{}, request.Body...)
 	}
 	record := event.Sign(e, body, r.config.Signer)

@@ -91,7 +91,7 @@ func (r *Replica) recordIntent(record *event.Record, request message.Request, op
 		added.Address, added.IncludesSender = request.Address, request.IncludesSender
 		delete(r.intents.byKey, maydayKey)
 		operations = append(operations, store.Operation{Key: maydayKey, Delete: true})
-	case record.Kind == event.KindPosition && latest != nil:
+	case record.Kind == event.KindPosition && latest != nil && !record.IsInherited():
 		latest.Clock = max(latest.Clock, record.Clock)
 		return nil
 	default:
@@ -142,7 +142,7 @@ func (r *Replica) completeCancellation(step *input, t *transaction) {
 // person's latest mayday. The position of that mayday is then sent again, with a clock above it.
 func (r *Replica) repeatMaydayPosition(step *input, t *transaction) {
 	other := step.record
-	if step.peer == 0 || other.Kind != event.KindMayday && other.Kind != event.KindPosition || other.GetAuthor() != r.self {
+	if step.peer == 0 || other.Kind != event.KindMayday && other.Kind != event.KindPosition || other.IsInherited() || other.GetAuthor() != r.self {
 		return
 	}
 	key := getIntentKey(event.KindMayday, other.Phone)

@@ -88,6 +88,7 @@ func ParseChange(key string) Change {
 type Status struct {
 	InboxCursor      uint64 // of the last entry that it has been given
 	HasPendingAction bool   // an own action waits for the disk
+	HasPendingTask   bool   // an own step of a task does, or a sector that the console has changed
 	LostCount        int    // of the events that this run has found damaged
 	Err              error  // why it has some events only in memory
 	ExcessBytes      int64  // that the subscriber should free with Evict
@@ -106,7 +107,9 @@ func (r *Replica) AwaitStatus(done func(Status, error)) {
 			ExcessBytes: r.getExcessBytes(), IsFull: r.isFull(), IsReportingAll: r.scrub.reportsAll, CatchUp: r.GetCatchUp(),
 		}
 		for _, pending := range r.author.pending.All() {
-			status.HasPendingAction = status.HasPendingAction || pending.Kind == event.KindAction && !q.failed.hasRecord(pending)
+			isTask := pending.Kind == event.KindTask || pending.Kind == event.KindMarker && pending.Origin == ""
+			status.HasPendingAction = status.HasPendingAction || pending.Kind == event.KindAction && !pending.IsExtension() && !q.failed.hasRecord(pending)
+			status.HasPendingTask = status.HasPendingTask || isTask && !q.failed.hasRecord(pending)
 		}
 		done(status, nil)
 	}
@@ -149,6 +152,8 @@ type Replica struct {
 	repair    repairer
 	scrub     scrubber
 	retention retention
+	// offeredPosts lists the revoked posts that offerAttestedActions has handled.
+	offeredPosts []mesh.NodeID
 }
 
 // New recovers the replica from config.Store, and registers it with config.Network.
@@ -238,11 +243,6 @@ func (r *Replica) isAuthentic(record *event.Record) bool {
 	return isValid
 }
 
-// isTrusted reports whether other handhelds accept the signer. Only a command post can attest the message of another handheld.
-func (r *Replica) isTrusted(e *event.Event) bool {
-	return e.GetSigner() == e.GetAuthor() || r.config.GetRoster().GetContact(e.Witness).IsCommandPost
-}
-
 // Import attests events that an earlier release has stored in another form, and calls done once they are in memory.
 // The records have no signature yet.
 func (r *Replica) Import(records []*event.Record, done func()) {
@@ -306,6 +306,8 @@ func (r *Replica) commit(t *transaction) {
 		r.detectLostEvent(step)
 		r.scheduleFollowUp(step, t)
 		r.handlePairing(step)
+		r.backUpImport(step, t)
+		r.restoreImport(step)
 		r.completeCancellation(step, t)
 		r.cancelInheritedMaydays(step, t)
 		r.repeatMaydayPosition(step, t)

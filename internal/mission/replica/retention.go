@@ -135,7 +135,7 @@ func (t *transaction) evictIncident(ended EndedIncident) {
 	for _, id := range ended.RootIDs {
 		root := t.getEvent(id)
 		if root == nil || !t.hasCopyAtPost(root) || slices.ContainsFunc(t.listLinked(id.String()), func(status *storedEvent) bool {
-			return status.Kind == event.KindAction && !slices.Contains(ended.ActionIDs, status.ID)
+			return status.Kind == event.KindAction && !slices.Contains(ended.ActionIDs, cmp.Or(status.ActionID, status.ID))
 		}) {
 			return
 		}

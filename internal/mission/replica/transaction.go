@@ -244,7 +244,7 @@ func (t *transaction) putLinks() {
 // isAcceptable reports whether the author of added may send it, and whether it is complete.
 func (r *Replica) isAcceptable(added *event.Record) bool {
 	isByPost := r.config.GetRoster().GetContact(added.GetAuthor()).IsCommandPost && added.Phone == ""
-	isForeign := added.Kind == event.KindCancellation && added.Key != "" && !r.config.GetRoster().IsPredecessor(event.ParseScope(added.Key).Handheld, added.GetAuthor())
+	isForeign := added.IsInherited() && !r.config.GetRoster().IsPredecessor(event.ParseScope(added.Key).Handheld, added.GetAuthor())
 	return (isByPost || !added.IsDecision()) && !isForeign && (added.Body != nil || added.Has(event.Status))
 }
 
@@ -283,7 +283,7 @@ func (t *transaction) addEvent(step *input) {
 			added.Cursor = t.issueCursor(added.InboxCursor)
 		}
 		stored, t.lastCursor = &storedEvent{Record: &added}, max(t.lastCursor, added.Cursor)
-	case !r.isTrusted(&stored.Event) && r.isTrusted(&added.Event): // only a trusted version can be passed on
+	case r.getTrust(&stored.Event) < r.getTrust(&added.Event): // only a trusted version can be passed on
 		previous := *stored.Record
 		if stored.Event, stored.Signed, stored.Body = added.Event, added.Signed, added.Body; previous.Witness == r.self {
 			stored.keepImported(&previous)
@@ -322,6 +322,9 @@ func (t *transaction) indexEvent(stored *storedEvent) (isChanged bool) {
 	}
 	if stored.PositionID != (message.ID{}) {
 		isChanged = t.addLink(getPositionLink(stored.PositionID), &stored.Event) || isChanged
+	}
+	if stored.Witness == t.replica.self && concernsOnlyWitness(&stored.Event) && !t.replica.isTrusted(&stored.Event) {
+		t.addLink(getAttestedLink(stored.GetAuthor()), &stored.Event)
 	}
 	own := newAudience(&stored.Event, stored.Scopes)
 	if stored.Body != nil {
@@ -392,7 +395,7 @@ func (t *transaction) indexRoot(root, added *storedEvent) {
 		unindexed = slices.Concat(statuses, t.listTopicStatuses(&root.Event))
 	}
 	for _, status := range unindexed {
-		if status.Kind != event.KindUpdate || !event.IncludesPosts(own.scopes) { // only those who serve an assignee need its updates
+		if status.Kind != event.KindUpdate || status.Has(event.End) || !event.IncludesPosts(own.scopes) { // only those who serve an assignee need its other updates
 			t.addStatusItem(status, own)
 		}
 		for _, address := range assignees {
@@ -490,6 +493,9 @@ func (t *transaction) listRelated(ids []message.ID) (related []*event.Record) {
 			}
 			if stored.PositionID != (message.ID{}) {
 				pending = append(pending, stored.PositionID)
+			}
+			if stored.IsExtension() {
+				pending = append(pending, stored.ActionID)
 			}
 		case stored.Kind == event.KindPosition:
 			follow(getPositionLink(id))

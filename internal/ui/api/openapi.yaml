@@ -555,6 +555,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/handheld"}, {name: id, in: path, required: true, schema: {type: string}}]
     post:
       operationId: answerOwnTask
+      parameters: [{name: Idempotency-Key, in: header, schema: {type: string}}]
       summary: Answer a task. A repeat changes nothing
       requestBody:
         required: true
@@ -661,6 +662,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
     post:
       operationId: assignTask
+      parameters: [{name: Idempotency-Key, in: header, schema: {type: string}}]
       tags: [console]
       summary: Give a marker or a sector a further assignee. A repeat returns the same task
       requestBody:
@@ -682,6 +684,7 @@ paths:
     parameters: [{name: id, in: path, required: true, schema: {type: string}}]
     post:
       operationId: answerTask
+      parameters: [{name: Idempotency-Key, in: header, schema: {type: string}}]
       tags: [console]
       summary: Record an assignee's answer, or release the task of a marker or a sector
       requestBody:

@@ -51,7 +51,7 @@ func answerTask(e *exchange, log *incident.Log) error {
 	if _, err := e.readJSON(maxSmallRequestBytes, &answer); err != nil {
 		return err
 	}
-	task, err := log.AnswerTask(e.request.Context(), new(e.user.GetContact()), e.request.PathValue("id"), incident.TaskAnswer{State: answer.State})
+	task, err := log.AnswerTask(e.request.Context(), new(e.user.GetContact()), e.request.PathValue("id"), incident.TaskAnswer{State: answer.State, IdempotencyKey: e.request.Header.Get("Idempotency-Key")})
 	if err != nil {
 		return err
 	}

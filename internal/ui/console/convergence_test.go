@@ -248,6 +248,9 @@ func (h *history) runOperation(index int) {
 		h.sendRoot(rescuer, "", client.SurvivorReport{JobID: pickItem(h.random, h.jobIDs[rescuer.self]), IsWithdrawn: true}, "")
 	case kind < 43:
 		h.sendRoot(anybody, "", client.Marker{UID: fmt.Sprint(h.random.IntN(2)), Position: position, Remarks: secret, Deleted: h.random.IntN(4) == 0}, secret, h.pickAddresses()...)
+		if index%2 == 0 {
+			h.sendUnaddressedEdit(rescuer, client.Marker{UID: fmt.Sprint(index / 2 % 2), Position: position, Remarks: fmt.Sprintf("secret-%d-", operationCount+index), Deleted: index%3 == 0})
+		}
 	case kind < 48:
 		h.sendRoot(rescuer, phone, secret, secret, h.pickAddresses()...)
 	case kind < 74:
@@ -627,7 +630,7 @@ func (o *oracle) listVisible(p *commandPost) map[message.ID]bool {
 			for _, status := range o.surviving {
 				isEntitled := o.isAnyMember(p.self, assignees, true)
 				if o.isAnyMember(p.self, o.addresses[id], true) {
-					isEntitled = status.Kind != event.KindUpdate || !isShared
+					isEntitled = status.Kind != event.KindUpdate || status.Has(event.End) || !isShared
 				}
 				if isEntitled && concerns(status, record) && o.isServed(status, record) {
 					isVisible[status.ID] = true
@@ -685,6 +688,9 @@ func (h *history) check() {
 	o.checkPostsAgree()
 	o.checkAssignments()
 	o.checkMaydays()
+	o.checkMarkers()
+	o.checkStatusesAgree()
+	o.checkShiftLog()
 }
 
 func listAllIncidents(p *commandPost, phone string) []*fold.Incident {

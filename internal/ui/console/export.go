@@ -2,6 +2,7 @@ package console
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/csv"
 	"encoding/json"
@@ -9,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"path"
+	"slices"
 	"strings"
 	"time"
 	"unicode/utf16"
@@ -22,66 +24,78 @@ import (
 // exportColumns are the CSV columns and the GeoJSON properties. A nil value is an empty cell or null.
 var exportColumns = []struct {
 	name     string
-	getValue func(*fold.Incident) any
+	getValue func(exportedIncident) any
 }{
-	{"id", func(i *fold.Incident) any { return i.ID }},
-	{"kind", func(i *fold.Incident) any { return i.Kind }},
-	{"state", func(i *fold.Incident) any { return i.State }},
-	{"latitude", func(i *fold.Incident) any {
+	{"id", func(i exportedIncident) any { return i.ID }},
+	{"kind", func(i exportedIncident) any { return i.Kind }},
+	{"state", func(i exportedIncident) any { return i.State }},
+	{"latitude", func(i exportedIncident) any {
 		return getIf(i.Position != nil, func() any { return i.Position.Latitude })
 	}},
-	{"longitude", func(i *fold.Incident) any {
+	{"longitude", func(i exportedIncident) any {
 		return getIf(i.Position != nil, func() any { return i.Position.Longitude })
 	}},
-	{"position_source", func(i *fold.Incident) any { return i.PositionSource }},
-	{"sender", func(i *fold.Incident) any { return i.SenderID.String() }},
-	{"callsign", func(i *fold.Incident) any { return i.Callsign }},
-	{"team", func(i *fold.Incident) any { return i.Team }},
-	{"name", func(i *fold.Incident) any { return i.Name }},
-	{"text", func(i *fold.Incident) any { return i.Text }},
-	{"detection_count", func(i *fold.Incident) any {
+	{"position_source", func(i exportedIncident) any { return i.PositionSource }},
+	{"sender", func(i exportedIncident) any { return i.SenderID.String() }},
+	{"callsign", func(i exportedIncident) any { return i.Callsign }},
+	{"team", func(i exportedIncident) any { return i.Team }},
+	{"name", func(i exportedIncident) any { return i.Name }},
+	{"text", func(i exportedIncident) any { return i.Text }},
+	{"detection_count", func(i exportedIncident) any {
 		return getIf(i.Kind == fold.KindSurvivor, func() any { return float64(i.DetectionCount) })
 	}},
-	{"confidence", func(i *fold.Incident) any {
+	{"confidence", func(i exportedIncident) any {
 		return getIf(i.Kind == fold.KindSurvivor, func() any { return i.Confidence })
 	}},
-	{"warnings", func(i *fold.Incident) any { return strings.Join(i.Warnings, "; ") }},
-	{"job_id", func(i *fold.Incident) any { return i.JobID }},
-	{"sent_at", func(i *fold.Incident) any { return formatTime(i.SentAt) }},
-	{"received_at", func(i *fold.Incident) any { return formatTime(i.ReceivedAt) }},
-	{"ended_at", func(i *fold.Incident) any { return formatTime(i.EndedAt) }},
-	{"status", func(i *fold.Incident) any { return string(i.Status) }},
-	{"assignee", func(i *fold.Incident) any { return i.Assignee }},
-	{"answers", func(i *fold.Incident) any { return joinAnswers(i.Actions) }},
-	{"acknowledged_at", func(i *fold.Incident) any { return formatTime(findActionTime(i, "")) }},
-	{"assigned_at", func(i *fold.Incident) any { return formatTime(findActionTime(i, client.ResponseAssigned)) }},
-	{"closed_at", func(i *fold.Incident) any {
-		return getIf(i.Status == client.ResponseClosed, func() any { return formatTime(findActionTime(i, client.ResponseClosed)) })
+	{"warnings", func(i exportedIncident) any { return strings.Join(i.Warnings, "; ") }},
+	{"job_id", func(i exportedIncident) any { return i.JobID }},
+	{"sent_at", func(i exportedIncident) any { return formatTime(i.SentAt) }},
+	{"received_at", func(i exportedIncident) any { return formatTime(i.ReceivedAt) }},
+	{"ended_at", func(i exportedIncident) any { return formatTime(cmp.Or(i.EndSentAt, i.EndedAt)) }},
+	{"status", func(i exportedIncident) any { return string(i.Status) }},
+	{"assignee", func(i exportedIncident) any { return i.Assignee }},
+	{"answers", func(i exportedIncident) any { return joinAnswers(i.Actions) }},
+	{"acknowledged_at", func(i exportedIncident) any { return formatTime(findActionTime(i.Incident, "")) }},
+	{"assigned_at", func(i exportedIncident) any { return formatTime(findActionTime(i.Incident, client.ResponseAssigned)) }},
+	{"closed_at", func(i exportedIncident) any {
+		return getIf(i.Status == client.ResponseClosed, func() any { return formatTime(findActionTime(i.Incident, client.ResponseClosed)) })
 	}},
-	{"uncertainty_m", func(i *fold.Incident) any {
+	{"uncertainty_m", func(i exportedIncident) any {
 		return getIf(i.Position != nil && i.Position.UncertaintyM > 0, func() any { return i.Position.UncertaintyM })
 	}},
-	{"position_at", func(i *fold.Incident) any { return formatTime(i.PositionAt) }},
-	{"sighting_count", func(i *fold.Incident) any {
+	{"position_at", func(i exportedIncident) any { return formatTime(getPositionTime(i.Incident)) }},
+	{"sighting_count", func(i exportedIncident) any {
 		return getIf(i.Kind == fold.KindSurvivor, func() any { return float64(len(i.Sightings)) })
 	}},
-	{"probability", func(i *fold.Incident) any {
+	{"probability", func(i exportedIncident) any {
 		return getIf(i.Kind == fold.KindSurvivor, func() any { return i.Probability })
 	}},
-	{"verdict", func(i *fold.Incident) any { return string(i.Verdict) }},
-	{"handheld", func(i *fold.Incident) any { return i.Handheld }},
-	{"sender_latitude", func(i *fold.Incident) any {
+	{"verdict", func(i exportedIncident) any { return string(i.Verdict) }},
+	{"handheld", func(i exportedIncident) any { return i.Handheld }},
+	{"sender_latitude", func(i exportedIncident) any {
 		return getIf(i.SenderPosition != nil, func() any { return i.SenderPosition.Latitude })
 	}},
-	{"sender_longitude", func(i *fold.Incident) any {
+	{"sender_longitude", func(i exportedIncident) any {
 		return getIf(i.SenderPosition != nil, func() any { return i.SenderPosition.Longitude })
 	}},
-	{"fields", func(i *fold.Incident) any {
+	{"fields", func(i exportedIncident) any {
 		return getIf(i.Marker != nil && i.Marker.Fields != nil, func() any { return formatJSON(i.Marker.Fields) })
 	}},
-	{"patients", func(i *fold.Incident) any {
+	{"patients", func(i exportedIncident) any {
 		return getIf(i.Marker != nil && i.Marker.Patients != nil, func() any { return formatJSON(i.Marker.Patients) })
 	}},
+	{"tasks", func(i exportedIncident) any { return i.tasks }},
+	{"searched_share", func(i exportedIncident) any { return i.searchedShare }},
+}
+
+// getPositionTime returns the sending time of the mayday that gives record its position, or else fold.Incident.PositionAt.
+func getPositionTime(record *fold.Incident) time.Time {
+	for _, mayday := range slices.Backward(record.Maydays) {
+		if mayday.Position != nil && record.Position != nil && *mayday.Position == *record.Position && mayday.ReceivedAt.Equal(record.PositionAt) {
+			return mayday.SentAt
+		}
+	}
+	return record.PositionAt
 }
 
 // findActionTime returns the time of the first action with status, or of any status if that is empty. Of the
@@ -169,14 +183,11 @@ func (c *Console) writeIncidentRows(ctx context.Context, writer io.Writer, query
 		row[index] = column.name
 	}
 	_ = table.Write(row) // table.Error reports it
-	err := c.config.Incidents.VisitIncidents(ctx, query, func(records []*fold.Incident) error {
-		for _, record := range records {
-			for index, column := range exportColumns {
-				row[index] = formatCell(column.getValue(record))
-			}
-			_ = table.Write(row)
+	err := c.visitExported(ctx, query, func(record exportedIncident) error {
+		for index, column := range exportColumns {
+			row[index] = formatCell(column.getValue(record))
 		}
-		return table.Error()
+		return table.Write(row)
 	})
 	table.Flush()
 	return errors.Join(markErr, err, table.Error())

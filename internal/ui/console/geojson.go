@@ -78,14 +78,12 @@ func (w *featureWriter) close() error {
 // writeIncidentFeatures writes one feature for each incident.
 func (c *Console) writeIncidentFeatures(ctx context.Context, writer io.Writer, query incident.Query) error {
 	features := newFeatureWriter(writer)
-	err := c.config.Incidents.VisitIncidents(ctx, query, func(records []*fold.Incident) error {
-		for _, record := range records {
-			properties := map[string]any{}
-			for _, column := range exportColumns {
-				properties[column.name] = column.getValue(record)
-			}
-			features.writeFeature(record.ID, newIncidentGeometry(record), properties)
+	err := c.visitExported(ctx, query, func(record exportedIncident) error {
+		properties := map[string]any{}
+		for _, column := range exportColumns {
+			properties[column.name] = column.getValue(record)
 		}
+		features.writeFeature(record.ID, newIncidentGeometry(record.Incident), properties)
 		return features.err
 	})
 	return errors.Join(err, features.close())

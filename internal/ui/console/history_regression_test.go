@@ -15,7 +15,6 @@ import (
 	"github.com/vuhara/swarmnet/internal/mission/event"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/store"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 )
 
 func TestFormerTeamMemberGivesItsLastCopyToThePosts(t *testing.T) {
@@ -213,9 +212,8 @@ func TestAssignmentHoldsWhileItDecidesOneRoot(t *testing.T) {
 	}
 }
 
-// The closure names a private mayday too, so the posts merge the two others, and the assignee does not.
-func TestKnownIssueAssigneeKeepsAnOldPositionAfterTheSenderLostItsDisk(t *testing.T) {
-	knownissue.Expect(t, "the assignee lacks the private mayday that joins the two others at the posts")
+// The closure names a private mayday too, which the assignee lacks and which must not join the two others at the posts.
+func TestAssigneeHasThePostsPositionAfterTheSenderLostItsDisk(t *testing.T) {
 	runMission(t, func(m *mission) {
 		post, sender := m.nodes[0], m.nodes[1]
 		id := m.send(sender, "", client.Mayday{Position: getPositionEast(100, 0)}, allHands)

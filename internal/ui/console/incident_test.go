@@ -144,7 +144,7 @@ func TestResponseReachesTheSendersTeamAndTheAssigneeAndIsDurable(t *testing.T) {
 	var response client.Response
 	require.NoError(t, json.Unmarshal(p.listSent()[0].Body, &response))
 	require.Equal(t, client.Response{
-		MessageIDs: []string{id}, Sequence: 1, Status: client.ResponseAssigned, Assignee: "Ana (h4)", AssigneeAddress: "Ana@h4", Text: "Bring a stretcher",
+		MessageIDs: []string{id}, Sequence: 65536, Status: client.ResponseAssigned, Assignee: "Ana (h4)", AssigneeAddress: "Ana@h4", Text: "Bring a stretcher",
 		Subject: "1 possible survivor from h1", Position: getPositionEast(0, 5), PositionSource: client.PositionSourceGround,
 	}, response)
 	require.Equal(t, 1, p.getMap().OpenSurvivorCount)

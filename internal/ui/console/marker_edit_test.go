@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -118,5 +119,59 @@ func TestPostGetsItsMarkerBackAfterALargeEnrollment(t *testing.T) {
 		m.eraseDisk(post)
 		m.deliverAll()
 		require.Len(m.t, post.listIncidents("status=open"), 1)
+	})
+}
+
+func TestMarkerDeletionReachesAFormerTeam(t *testing.T) {
+	runMission(t, func(m *mission) {
+		m.sendMarkerEdit(markerEdit{1, "landing zone", ""})
+		m.deliverAll()
+		require.Len(m.t, m.nodes[2].listIncidents("status=open"), 1)
+		m.moveRescuer(1, "south")
+		m.sendMarkerEdit(markerEdit{1, "", ""})
+		m.deliverAll()
+		require.Empty(m.t, m.nodes[0].listIncidents("status=open"))
+		require.Empty(m.t, summarizeIncidents(m.nodes[2].listIncidents("status=open")), "the former team keeps the marker")
+	})
+}
+
+func TestUnaddressedEditGoesAtOnceToTheReadersOfTheMarker(t *testing.T) {
+	for _, addresses := range []string{allHands, "south", "h3"} {
+		t.Run(addresses, func(t *testing.T) {
+			runMission(t, func(m *mission) {
+				m.sendMarkerEdit(markerEdit{1, "first", addresses})
+				m.deliverAll()
+				m.sendMarkerEdit(markerEdit{1, "moved", ""})
+				require.Contains(m.t, getLastItem(m.nodes[1].listSent()).Audience, m.nodes[3].self)
+				m.deliver(getLastItem(m.nodes[1].listSent()), m.nodes[3])
+				require.Equal(m.t, []string{"marker h1 active new moved"}, summarizeIncidents(m.nodes[3].listIncidents("")))
+			})
+		})
+	}
+}
+
+func TestDeletionReachesAReaderOfWhomItsAuthorDoesNotKnow(t *testing.T) {
+	runMission(t, func(m *mission) {
+		m.sendMarkerEdit(markerEdit{1, "shared", ""})
+		m.sendMarkerEdit(markerEdit{1, "private", "h3"})
+		m.deliverAll()
+		m.sendMarkerEdit(markerEdit{2, "", ""})
+		m.deliverAll()
+		m.requireNothingOpen(m.listNodes()...)
+		require.Equal(m.t, "private", m.nodes[3].listIncidents("")[0].Text)
+	})
+}
+
+func TestRepetitionOfAMarkerKeepsAnEditFromASlowClock(t *testing.T) {
+	runMission(t, func(m *mission) {
+		m.clockSteps[m.nodes[0].self] = -time.Hour
+		m.sendMarkerEdit(markerEdit{1, "first", ""})
+		m.deliverAll()
+		m.sendMarkerEdit(markerEdit{0, "corrected", ""})
+		for range 3 {
+			m.sendMarkerEdit(markerEdit{1, "first", ""})
+		}
+		m.deliverAll()
+		require.Equal(m.t, "corrected", m.nodes[2].listIncidents("")[0].Text)
 	})
 }

@@ -127,8 +127,7 @@ func TestKnownIssueCancellationFromABlankDiskIsLostInARestart(t *testing.T) {
 	})
 }
 
-func TestKnownIssueBlankDiskLacksATeamMarkerOfAnEarlierFormat(t *testing.T) {
-	knownissue.Expect(t, "a store of formats 1 to 4 does not say which team a marker went to")
+func TestBlankDiskGetsATeamMarkerOfAnEarlierFormat(t *testing.T) {
 	runMission(t, func(m *mission) {
 		m.send(m.nodes[1], "", client.Marker{UID: "mill", Position: &client.Position{}})
 		m.deliverAll()

@@ -17,13 +17,13 @@ import (
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/mission/fold"
 	"github.com/vuhara/swarmnet/internal/mission/incident"
+	"github.com/vuhara/swarmnet/internal/mission/sector"
 	"github.com/vuhara/swarmnet/internal/ui/httpserver"
 )
 
 const (
-	defaultShiftHours     = 12
-	maxLoggedSubjectRunes = 200
-	reportTimeLayout      = "2006-01-02 15:04"
+	defaultShiftHours = 12
+	reportTimeLayout  = "2006-01-02 15:04"
 )
 
 //go:embed report.html
@@ -38,18 +38,14 @@ type reportTable struct {
 	Rows     [][]string
 }
 
-// reportEntry is one line of the shift's log.
-type reportEntry struct {
-	at                    time.Time
-	author, subject, text string
-}
-
 // shiftReport is what the next shift needs: the present state, and what has happened since start.
 type shiftReport struct {
 	log      *incident.Log
 	location *time.Location
 	start    time.Time
+	tasks    taskIndex
 	entries  []reportEntry
+	steps    []loggedStep
 
 	Title   string
 	Summary []string
@@ -102,34 +98,21 @@ func (r *shiftReport) formatTime(at time.Time) string {
 	return at.In(r.location).Format(reportTimeLayout)
 }
 
-func (r *shiftReport) addEntry(at time.Time, author, subject, text string) {
-	if runes := []rune(subject); len(runes) > maxLoggedSubjectRunes {
-		subject = string(runes[:maxLoggedSubjectRunes]) + "…"
-	}
-	if !at.Before(r.start) {
-		r.entries = append(r.entries, reportEntry{at, author, subject, text})
-	}
-}
-
-func (r *shiftReport) addStep(subject, assignee string, step fold.TaskStep) {
-	text := strings.TrimSuffix(assignee+": "+strings.ReplaceAll(string(step.State), "_", " ")+". "+step.Text, ". ")
-	r.addEntry(step.SentAt, formatAuthor(fold.FormatName(step.Callsign, step.Handheld), step.Operator), subject, text)
-}
-
 func (r *shiftReport) addTasks(ctx context.Context) error {
 	tasks, sectors, err := r.log.ListWork(ctx)
 	open := reportTable{Title: "Tasks", Headings: []string{"Assignee", "Task", "State", "Since", "Instruction"}}
-	histories := map[string][]string{}
+	r.tasks = newTaskIndex(tasks)
 	for _, task := range tasks {
 		assignee := formatAssignee(task.Assignee, task.AssigneeAddress)
-		histories[task.IncidentID] = append(histories[task.IncidentID], assignee+": "+formatTaskState(task))
 		if task.IsOpen() {
 			open.Rows = append(open.Rows, []string{assignee, task.Title, formatTaskState(task), r.formatTime(task.Steps[len(task.Steps)-1].SentAt), task.Text})
 		}
-		for index := 0; task.Marker != nil && index < len(task.Steps); index++ { // addIncident has the others
-			r.addStep(task.Title, assignee, task.Steps[index])
+		if task.Marker != nil { // addHistory has the others
+			r.addMarkerSteps(task)
 		}
 	}
+	deleted, deletedErr := r.log.ListIncidents(ctx, incident.Query{Kind: fold.KindSector, Status: incident.StatusEnded})
+	parents := slices.DeleteFunc(deleted.Incidents, func(record *fold.Incident) bool { return r.tasks[record.ID] == nil })
 	table := reportTable{Title: "Sectors", Headings: []string{"Sector", "Area", "Searched by scans", "Tasks", "Position"}}
 	for _, record := range sectors {
 		area, searched := "unknown", "unknown"
@@ -137,39 +120,31 @@ func (r *shiftReport) addTasks(ctx context.Context) error {
 			area = fmt.Sprintf("%.1f ha", share.AreaM2/1e4)
 			searched = fmt.Sprintf("%.0f%%, and %.0f%% seen well", math.Floor(100*share.SearchedM2/share.AreaM2), math.Floor(100*(share.SearchedM2-share.WeakM2)/share.AreaM2))
 		}
-		table.Rows = append(table.Rows, []string{record.Name, area, searched, cmp.Or(strings.Join(histories[record.ID], "\n"), "never assigned"), formatReportPosition(record.Position, "")})
+		table.Rows = append(table.Rows, []string{record.Name, area, searched, r.describeSectorTasks(record, parents), formatReportPosition(record.Position, "")})
 	}
 	for _, rows := range [][][]string{open.Rows, table.Rows} {
 		slices.SortStableFunc(rows, func(a, b []string) int { return cmp.Or(len(a[0])-len(b[0]), cmp.Compare(a[0], b[0])) })
 	}
 	r.Tables = append(r.Tables, open, table)
-	return err
+	return cmp.Or(err, deletedErr)
 }
 
-// addIncident adds the history of record, and returns its row.
-func (r *shiftReport) addIncident(record *fold.Incident) []string {
-	subject, sender := record.PrependTitle(record.Text), fold.FormatName(record.Callsign, record.Handheld)
-	if record.IsMarker() {
-		subject = strings.TrimSpace(record.Name + "\n" + record.Text)
-		sender = formatAuthor(sender, record.Marker.Operator)
-	}
-	r.addEntry(record.SentAt, sender, subject, "reported")
-	if remover := record.RemovedBy; remover != nil {
-		r.addEntry(record.EndedAt, formatAuthor(fold.FormatName(remover.Callsign, remover.Handheld), remover.Operator), subject, record.State)
-	} else if !record.EndedAt.IsZero() {
-		r.addEntry(record.EndedAt, "", subject, record.State)
-	}
-	for _, action := range record.Actions {
-		assignee := formatAssignee(action.Assignee, action.AssigneeAddress)
-		parts := slices.DeleteFunc([]string{string(action.Status), strings.ReplaceAll(string(action.Verdict), "_", " "), assignee, action.Text}, func(part string) bool { return part == "" })
-		r.addEntry(action.SentAt, formatAuthor(action.Callsign, action.Operator), subject, strings.Join(parts, " · "))
-		for _, step := range r.log.ListTaskSteps(action.MessageID) {
-			r.addStep(subject, assignee, step)
+// describeSectorTasks includes those of each of the deleted sectors parents of which record is a cell.
+func (r *shiftReport) describeSectorTasks(record *fold.Incident, parents []*fold.Incident) string {
+	text := r.tasks.describeTasks(record.ID)
+	for _, parent := range parents {
+		if sector.IsCellOf(*record.GetMarker(), *parent.GetMarker()) {
+			text = strings.TrimSpace(fmt.Sprintf("%s\nBefore the split of %s:\n%s", text, parent.Name, r.tasks.describeTasks(parent.ID)))
 		}
 	}
-	status := string(record.Status)
+	return cmp.Or(text, "never assigned")
+}
+
+func (r *shiftReport) formatIncidentRow(record *fold.Incident) []string {
+	record = r.tasks.applyTasks(record, formatAssignee)
+	subject, status := record.PrependTitle(record.Text), string(record.Status)
 	if record.IsMarker() {
-		status = ""
+		subject, status = strings.TrimSpace(record.Name+"\n"+record.Text), r.tasks.describeTasks(record.ID)
 	}
 	position := formatReportPosition(record.Position, record.PositionSource)
 	if record.SenderPosition != nil {
@@ -190,11 +165,10 @@ func (r *shiftReport) addIncidents(ctx context.Context) error {
 	} {
 		table := reportTable{Title: section.title, Headings: []string{"Subject", "Position", "Status", "Assignee", "Reported"}}
 		for _, query := range section.queries {
+			query.Status = incident.StatusOpen
 			err := r.log.VisitIncidents(ctx, query, func(records []*fold.Incident) error {
 				for _, record := range records {
-					if row := r.addIncident(record); record.IsOpen() {
-						table.Rows = append(table.Rows, row)
-					}
+					table.Rows = append(table.Rows, r.formatIncidentRow(record))
 				}
 				return nil
 			})
@@ -227,7 +201,7 @@ func (c *Console) serveReport(writer http.ResponseWriter, request *http.Request)
 		return err
 	}
 	overview, err := report.log.GetOverview(request.Context())
-	if err = cmp.Or(err, report.addTasks(request.Context()), report.addIncidents(request.Context())); err != nil {
+	if err = cmp.Or(err, report.addTasks(request.Context()), report.addIncidents(request.Context()), report.addLog(request.Context())); err != nil {
 		return err
 	}
 	ground := report.log.DrawCoverage(incident.Bounds{Right: 1, Top: 1}, 1)
@@ -236,12 +210,6 @@ func (c *Console) serveReport(writer http.ResponseWriter, request *http.Request)
 		fmt.Sprintf("Open findings: %d. Without a verdict: %d. The console's CSV export has those that this report leaves out.", overview.OpenSurvivorCount, overview.UnreviewedCount),
 		fmt.Sprintf("Searched by scans: %.1f ha, of which %.1f ha were seen poorly. Gaps: %.1f ha.", ground.SearchedM2/1e4, ground.WeakM2/1e4, ground.GapM2/1e4),
 	}, report.log.GetProgress().Faults...)
-	history := reportTable{Title: "Log since " + report.formatTime(report.start), Headings: []string{"Time", "By", "Subject", "Event"}}
-	slices.SortStableFunc(report.entries, func(a, b reportEntry) int { return a.at.Compare(b.at) })
-	for _, entry := range report.entries {
-		history.Rows = append(history.Rows, []string{report.formatTime(entry.at), entry.author, entry.subject, entry.text})
-	}
-	report.Tables = append(report.Tables, history)
 	var page bytes.Buffer
 	if err = reportTemplate.Execute(&page, report); err == nil {
 		writer.Header().Set("Content-Disposition", `attachment; filename="shift-report.html"`)

@@ -43,6 +43,7 @@ func (c *Console) assignTask(request *http.Request) (*fold.Task, error) {
 	if err != nil {
 		return nil, err
 	}
+	posted.IdempotencyKey = request.Header.Get("Idempotency-Key")
 	return c.config.Incidents.AssignTask(request.Context(), posted)
 }
 
@@ -51,6 +52,7 @@ func (c *Console) answerTask(request *http.Request) (*fold.Task, error) {
 	if err != nil {
 		return nil, err
 	}
+	posted.IdempotencyKey = request.Header.Get("Idempotency-Key")
 	return c.config.Incidents.AnswerTask(request.Context(), nil, request.PathValue("id"), posted)
 }
 

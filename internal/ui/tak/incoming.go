@@ -162,7 +162,7 @@ func (s *session) getDestinations(ctx context.Context, received *event) (address
 	return addresses
 }
 
-// relayMarker sends a marker or its deletion to its destinations, or else to the team and the command post.
+// relayMarker sends a marker or its deletion to its destinations, or else to the team, the command post and the readers of its earlier edits.
 // A command post without a team sends it to all hands, and so does anybody who edits a hazard.
 func (s *session) relayMarker(ctx context.Context, received *event) (err error) {
 	details := received.Detail
@@ -215,6 +215,12 @@ func (s *session) relayMarker(ctx context.Context, received *event) (err error) 
 	}
 	staleAt, _ := time.Parse(time.RFC3339, received.Stale) // without a valid time, the marker does not go stale
 	marker.StaleAt = staleAt.UTC()
+	if time.Since(s.connectedAt) < markerCrossingTime && !s.hasRelayed[marker.UID] {
+		if isReplaced, _ := s.incidents.IsReplacedEdit(ctx, marker); isReplaced { // after a failed read, it counts as an edit
+			return nil
+		}
+		s.hasRelayed[marker.UID] = true
+	}
 	return s.relayIfChanged(ctx, marker, request)
 }
 

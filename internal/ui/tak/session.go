@@ -29,6 +29,8 @@ const (
 	identityTimeout = 2 * time.Second
 	// slotReservation is how long an event keeps its connection from eviction. ATAK pings after 15 s of silence.
 	slotReservation = time.Minute
+	// markerCrossingTime is how long after its connection a device may repeat a marker without having got the later edits.
+	markerCrossingTime = 5 * time.Second
 	// cursorName identifies the gateway's position in the handheld's inbox.
 	cursorName = "tak"
 	// maxPendingSends limits the messages of one connection that await the handheld's disk.
@@ -56,6 +58,7 @@ type session struct {
 	identified chan struct{} // closed by the first position event
 	receipts   receiptTracker
 
+	connectedAt time.Time
 	// anonymousID stands for the device until it has sent its UID.
 	anonymousID string
 	// changedFindings has the UIDs of the survivor markers that the device has moved or deleted.
@@ -78,14 +81,15 @@ type session struct {
 	// The remaining fields belong to the goroutine that reads the connection.
 	savedCursor atomic.Uint64
 	refused     map[string]bool // the type and UID of each event that the device was told is not relayed
+	hasRelayed  map[string]bool // the UIDs of the markers that the device has sent within markerCrossingTime
 }
 
 func newSession(g *Gateway, connection net.Conn, socket *countingSocket, logger *slog.Logger) *session {
 	s := &session{
 		handheld: service.User{Handheld: g.config.Handheld}, incidents: g.config.Incidents, alerts: &g.alerts, findingUIDs: &g.findingUIDs, chatFindingIDs: &g.chatFindingIDs,
 		connection: connection, receipts: receiptTracker{socket: socket}, logger: logger, identified: make(chan struct{}), sends: make(chan pendingSend, maxPendingSends),
-		anonymousID: rand.Text(), changedFindings: make(chan string, maxFindingMarkers),
-		announcements: map[string]announcement{}, relayed: map[string]relayedContent{}, refused: map[string]bool{},
+		connectedAt: time.Now(), anonymousID: rand.Text(), changedFindings: make(chan string, maxFindingMarkers),
+		announcements: map[string]announcement{}, relayed: map[string]relayedContent{}, refused: map[string]bool{}, hasRelayed: map[string]bool{},
 	}
 	s.device.Store(&device{teamColor: defaultTeamColor})
 	s.deviceReports, s.marks = &g.deviceReports, &g.marks

@@ -9,7 +9,6 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/mission/fold"
 	"github.com/vuhara/swarmnet/internal/mission/incident"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/live/inprocess"
 )
 
@@ -20,8 +19,7 @@ func (d *testDevice) closeAndWait() {
 	require.NoError(d.t, err)
 }
 
-func TestKnownIssueRepeatedMarkerUndoesALaterEdit(t *testing.T) {
-	knownissue.Expect(t, "a device's repetition of an unchanged marker is relayed as a new edit")
+func TestRepeatedMarkerKeepsALaterEdit(t *testing.T) {
 	t.Parallel()
 	swarm := inprocess.Start(t, inprocess.Options{})
 	address, second := startGateway(t, swarm, inprocess.Alpha1), connectDevice(t, startGateway(t, swarm, inprocess.Alpha2), "second")
@@ -45,4 +43,27 @@ func TestKnownIssueRepeatedMarkerUndoesALaterEdit(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, list.Incidents, 1)
 	require.Equal(t, "corrected", list.Incidents[0].Text, "the repetition has replaced the correction")
+}
+
+func TestMarkerThatAReconnectedDeviceRepeatsKeepsTheEditThatItHasMissed(t *testing.T) {
+	t.Parallel()
+	swarm := inprocess.Start(t, inprocess.Options{})
+	address, second := startGateway(t, swarm, inprocess.Alpha1), connectDevice(t, startGateway(t, swarm, inprocess.Alpha2), "second")
+	first := connectDevice(t, address, "first")
+	first.sendEvent("zone", typeSpotMarker, "<remarks>original</remarks>")
+	second.expectEvent(typeSpotMarker)
+	first.closeAndWait()
+	second.sendEvent("zone", typeSpotMarker, "<remarks>corrected</remarks>")
+	second.sendChat("barrier", "swarmnet-"+swarm.GetHandheld(inprocess.Alpha1).GetContact().ID.String(), "barrier")
+	second.expectEvent(typeChatDelivered)
+	log := swarm.Server.GetIncidentLog(swarm.GetHandheld(inprocess.Alpha1))
+	require.NoError(t, log.Refresh(t.Context()))
+	first = connectDevice(t, address, "first")
+	first.sendEvent("zone", typeSpotMarker, "<remarks>original</remarks>")
+	first.sendChat("reply", "swarmnet-"+swarm.GetHandheld(inprocess.Alpha2).GetContact().ID.String(), "reply")
+	second.expectEvent(typeChat)
+	require.NoError(t, log.Refresh(t.Context()))
+	list, err := log.ListIncidents(t.Context(), incident.Query{Kind: fold.KindMarker})
+	require.NoError(t, err)
+	require.Equal(t, "corrected", list.Incidents[0].Text)
 }

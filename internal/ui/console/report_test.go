@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/mission/fold"
 	"github.com/vuhara/swarmnet/internal/mission/incident"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 )
 
 // getShiftReport returns the HTML of the report's tables of present state, and that of its log.
@@ -20,8 +20,7 @@ func (p *commandPost) getShiftReport() (state, log string) {
 	return state, log
 }
 
-func TestKnownIssueShiftLogDropsADismissedFinding(t *testing.T) {
-	knownissue.Expect(t, "the log lists only the findings that are likely, confirmed or assigned now")
+func TestShiftLogKeepsADismissedFinding(t *testing.T) {
 	runMission(t, func(m *mission) {
 		post, id := m.nodes[0], m.sendImageReport(1)
 		m.respond(post, id, client.ResponseAssigned, "h3")
@@ -33,8 +32,7 @@ func TestKnownIssueShiftLogDropsADismissedFinding(t *testing.T) {
 	})
 }
 
-func TestKnownIssueShiftLogBackdatesAFurtherMayday(t *testing.T) {
-	knownissue.Expect(t, "the log has one entry for each incident, with its present text")
+func TestShiftLogListsAFurtherMaydayByItself(t *testing.T) {
 	runMission(t, func(m *mission) {
 		id := m.send(m.nodes[1], "", client.Mayday{Text: "Twisted ankle"}, allHands)
 		m.deliverAll()
@@ -50,8 +48,7 @@ func TestKnownIssueShiftLogBackdatesAFurtherMayday(t *testing.T) {
 	})
 }
 
-func TestKnownIssueShiftLogDatesACancellationByItsArrival(t *testing.T) {
-	knownissue.Expect(t, "the log uses the time at which the post received the cancellation")
+func TestShiftLogDatesACancellationByItsAuthor(t *testing.T) {
 	runMission(t, func(m *mission) {
 		m.send(m.nodes[1], "", client.Mayday{}, allHands)
 		m.deliverAll()
@@ -65,8 +62,7 @@ func TestKnownIssueShiftLogDatesACancellationByItsArrival(t *testing.T) {
 	})
 }
 
-func TestKnownIssueShiftLogOmitsSectors(t *testing.T) {
-	knownissue.Expect(t, "the log has no entries for changes of sectors")
+func TestShiftLogListsSectors(t *testing.T) {
 	runMission(t, func(m *mission) {
 		postJSON[any](m.nodes[0], "sectors", map[string]any{"name": "Old mill", "outline": newSquare(0)}, http.StatusOK)
 		state, log := m.nodes[0].getShiftReport()
@@ -75,8 +71,7 @@ func TestKnownIssueShiftLogOmitsSectors(t *testing.T) {
 	})
 }
 
-func TestKnownIssueShiftReportOmitsAnInstruction(t *testing.T) {
-	knownissue.Expect(t, "the task of a mayday, a finding or an urgent message has no text")
+func TestShiftReportShowsTheInstructionOfAnIncident(t *testing.T) {
 	runMission(t, func(m *mission) {
 		id := m.send(m.nodes[3], "", client.Mayday{}, allHands)
 		m.deliverAll()
@@ -87,16 +82,14 @@ func TestKnownIssueShiftReportOmitsAnInstruction(t *testing.T) {
 	})
 }
 
-func TestKnownIssueExportShowsAnAssignedMarkerAsUnassigned(t *testing.T) {
-	knownissue.Expect(t, "the exports read only an incident's actions, and a marker has tasks instead")
+func TestExportShowsTheAssigneeOfAMarker(t *testing.T) {
 	runMission(t, func(m *mission) {
 		m.assignCasualty()
 		require.Equal(m.t, "h1", m.nodes[0].getExportedCell("assignee"), "the CSV export lacks the assignee")
 	})
 }
 
-func TestKnownIssueShiftLogOmitsAnEventOfASlowClock(t *testing.T) {
-	knownissue.Expect(t, "the log selects its hours by each author's clock")
+func TestShiftLogListsAnEventOfASlowClock(t *testing.T) {
 	runMission(t, func(m *mission) {
 		m.clockSteps[m.nodes[1].self] = -24 * time.Hour
 		m.send(m.nodes[1], "", client.Mayday{Text: "Slow clock"}, allHands)
@@ -105,5 +98,59 @@ func TestKnownIssueShiftLogOmitsAnEventOfASlowClock(t *testing.T) {
 		_, log, _ := strings.Cut(m.nodes[0].callEndpoint(http.MethodGet, "report.html", "").Body.String(), "Log since")
 		require.Contains(m.t, log, "Right clock")
 		require.Contains(m.t, log, "Slow clock", "the log lacks a mayday that has just arrived")
+	})
+}
+
+func TestCellsOfAFinishedSectorShowItsTasks(t *testing.T) {
+	runMission(t, func(m *mission) {
+		post := m.nodes[0]
+		id := postJSON[sectorChange](post, "sectors", map[string]any{"outline": newSquare(0)}, http.StatusOK).IDs[0]
+		task := postJSON[fold.Task](post, "tasks", incident.TaskRequest{Incident: id, Assignee: "h1"}, http.StatusOK)
+		for _, state := range []fold.TaskState{fold.TaskDone, fold.TaskReleased} {
+			postJSON[any](post, "tasks/"+task.ID, incident.TaskAnswer{State: state}, http.StatusOK)
+		}
+		state, _ := post.getShiftReport()
+		require.Contains(m.t, state, "h1: done")
+		postJSON[any](post, "sector-grids", map[string]any{"sector": id, "cell_m": 100}, http.StatusOK)
+		state, _ = post.getShiftReport()
+		require.Zero(m.t, strings.Count(state, "never assigned"), "number of cells that read as never assigned")
+	})
+}
+
+func TestExportSelectsAMarkerByItsTasks(t *testing.T) {
+	runMission(t, func(m *mission) {
+		m.assignCasualty()
+		post := m.nodes[0]
+		require.Equal(m.t, []string{"assigned", "h1: not accepted"}, []string{post.getExportedCell("status"), post.getExportedCell("tasks")})
+		require.Contains(m.t, post.callEndpoint(http.MethodGet, "incidents.geojson?status=assigned", "").Body.String(), "marker-casualty")
+		require.NotContains(m.t, post.callEndpoint(http.MethodGet, "incidents.csv?status=new", "").Body.String(), "marker-casualty")
+	})
+}
+
+func TestExportOfAReplacedPostHasTheAuthorsTimes(t *testing.T) {
+	runMission(t, func(m *mission) {
+		m.send(m.nodes[1], "", client.Mayday{Position: getPositionEast(0, 0)}, allHands)
+		m.send(m.nodes[1], "", client.Mayday{Cancel: true}, allHands)
+		m.deliverAll()
+		post, sent := m.enrollEmptyPost("Replacement"), m.nodes[1].listSent()
+		m.deliverAll()
+		require.Equal(m.t, sent[0].SentAt.Format(time.RFC3339), post.getExportedCell("position_at"))
+		require.Equal(m.t, sent[1].SentAt.Format(time.RFC3339), post.getExportedCell("ended_at"))
+		require.Equal(m.t, m.nodes[0].listLogRows(), post.listLogRows())
+	})
+}
+
+func TestShiftLogListsEachChangeOfAMarkerAndNoRepetition(t *testing.T) {
+	runMission(t, func(m *mission) {
+		for _, edit := range []markerEdit{{1, "first", ""}, {1, "first", ""}, {2, "second", ""}, {1, "first", ""}, {2, "", ""}} {
+			m.sendMarkerEdit(edit)
+			m.deliverAll()
+		}
+		m.restart(m.nodes[0])
+		var rows []string
+		for _, row := range m.nodes[0].listLogRows() {
+			rows = append(rows, strings.Join(row[1:], " "))
+		}
+		require.Equal(m.t, []string{"h1 first reported", "h2 second edited", "h1 first edited", "h2 first deleted"}, rows)
 	})
 }

@@ -1,0 +1,24 @@
+package event
+
+import "math"
+
+// Invariant: an action that keeps the assignee never replaces a concurrent one that changes it. A change of the assignee
+// therefore takes the next multiple of assignmentStride as its Clock, and any other action the next integer.
+// Every release orders actions by Clock alone, so all agree.
+const assignmentStride = 1 << 16
+
+// GetNextSequence returns the client.Response.Sequence of an action whose author knows none above last.
+func GetNextSequence(last uint32, changesAssignee bool) uint32 {
+	if changesAssignee && last <= math.MaxUint32-2*assignmentStride {
+		return (last/assignmentStride + 1) * assignmentStride
+	}
+	return last + 1
+}
+
+// ChangesAssignee reports whether the event is an action with which an operator has chosen or released an assignee.
+func (e *Event) ChangesAssignee() bool {
+	return e.Kind == KindAction && e.Clock > 0 && e.Clock%assignmentStride == 0
+}
+
+// IsExtension reports whether the event is an action that only applies the action ActionID to further roots.
+func (e *Event) IsExtension() bool { return e.Kind == KindAction && e.ActionID.Sequence != 0 }

@@ -1,0 +1,85 @@
+package fold
+
+import (
+	"slices"
+
+	"github.com/vuhara/swarmnet/internal/mission/event"
+	"github.com/vuhara/swarmnet/internal/protocol/message"
+)
+
+// Invariant: no reader derives the status of a root from events that another reader may lack. Where a command post has done
+// so, Detail.UnnamedIDs lists that root until an extension of the deciding action names it. See event.Event.IsExtension.
+
+// addExtensions lists the action of each extension under the roots that the extension names. An action that this handheld
+// lacks is represented by the header of its first extension.
+func (f *folder) addExtensions(extensions []*event.Record) {
+	substitutes := map[message.ID]*event.Record{}
+	for _, extension := range extensions {
+		action := f.byID[extension.ActionID]
+		if action == nil || action.Kind != event.KindAction {
+			if action = substitutes[extension.ActionID]; action == nil {
+				action = &event.Record{Event: extension.Event, ReceivedAt: extension.ReceivedAt, Cursor: extension.Cursor}
+				action.ID, action.ActionID, substitutes[extension.ActionID] = extension.ActionID, message.ID{}, action
+			}
+		}
+		for _, named := range extension.Names {
+			id := f.getOriginalID(named)
+			if index, isListed := slices.BinarySearchFunc(f.decisions[id], action, compareRecords); !isListed {
+				f.decisions[id] = slices.Insert(f.decisions[id], index, action)
+			}
+		}
+	}
+}
+
+func isAssignment(action *event.Record) bool {
+	return action != nil && action.Assignee != "" && !isClosure(action)
+}
+
+// findOverrulingAction returns the action that takes the place of assignment on root, or nil. A post that had not heard of root
+// has given the other roots of assignment to somebody else, or has released the assignee. A sighting keeps an assignee
+// that an operator has chosen for it, because it may show another person.
+func (f *folder) findOverrulingAction(root, assignment *event.Record) (overruling *event.Record) {
+	if root == nil || !isAssignment(assignment) || root.Kind == event.KindSighting && assignment.ChangesAssignee() {
+		return nil
+	}
+	overruling, isKnown := f.overrulings[assignment]
+	if isKnown {
+		return overruling
+	}
+	for _, named := range assignment.Names {
+		decisions, isChanged := f.decisions[f.getOriginalID(named)], false
+		index, _ := slices.BinarySearchFunc(decisions, assignment, compareRecords)
+		for _, later := range decisions[index:] {
+			if later.Kind != event.KindAction || later == assignment {
+				continue
+			}
+			if isClosure(later) { // any further action may concern another incident
+				break
+			}
+			if isChanged = isChanged || later.ChangesAssignee(); isChanged && (overruling == nil || compareRecords(later, overruling) > 0) {
+				overruling = later
+			}
+		}
+	}
+	f.overrulings[assignment] = overruling
+	return overruling
+}
+
+// listUnnamedRoots sets the UnnamedIDs of record, which is otherwise complete. roots omits the withdrawn and the unlisted ones.
+func (f *folder) listUnnamedRoots(record *Incident, roots []*event.Record, deciding *event.Record) {
+	if deciding == nil || record.State != StateActive || !f.Roster.GetContact(f.Self).IsCommandPost {
+		return
+	}
+	for _, root := range roots {
+		named := f.getNamingAction(root.ID)
+		switch {
+		case named == nil && record.Status != deciding.Status: // an operator has to see it first
+		case named == nil:
+			record.UnnamedIDs = append(record.UnnamedIDs, root.ID)
+		case isAssignment(named) && named.AssigneeAddress != deciding.AssigneeAddress && named == f.getWinner(root.ID): // only an operator releases it
+		case compareRecords(deciding, named) <= 0:
+		case named.Status != deciding.Status || named.AssigneeAddress != deciding.AssigneeAddress || named.Verdict != deciding.Verdict:
+			record.UnnamedIDs = append(record.UnnamedIDs, root.ID)
+		}
+	}
+}

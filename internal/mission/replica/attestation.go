@@ -1,0 +1,102 @@
+package replica
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/base/wire"
+	"github.com/vuhara/swarmnet/internal/mission/event"
+	"github.com/vuhara/swarmnet/internal/protocol/message"
+)
+
+// Invariant: what a rescuer has imported from formats 1 to 4 outlasts the loss of its disk and of the command post.
+
+// kindBackup holds an event that its author has imported from an earlier format. Only repairs carry it, so it is no part
+// of the frozen formats, and the fold ignores it.
+const kindBackup event.Kind = "backup"
+
+// The results of getTrust. Other handhelds accept an event from trustedForOwnRoots on.
+const (
+	untrusted = iota
+	trustedForOwnRoots
+	trusted
+)
+
+// getTrust ranks the signer of e. A command post can attest the message of any handheld. A rescuer can attest only what a
+// revoked post has decided on that rescuer's own roots, which it could end or disclose itself.
+func (r *Replica) getTrust(e *event.Event) int {
+	contacts := r.config.GetRoster()
+	switch {
+	case e.GetSigner() == e.GetAuthor() || contacts.GetContact(e.Witness).IsCommandPost:
+		return trusted
+	case concernsOnlyWitness(e) && contacts.GetContact(e.GetAuthor()).IsRevoked:
+		return trustedForOwnRoots
+	}
+	return untrusted
+}
+
+// isTrusted reports whether other handhelds accept the signer.
+func (r *Replica) isTrusted(e *event.Event) bool { return r.getTrust(e) > untrusted }
+
+func concernsOnlyWitness(e *event.Event) bool {
+	return e.Kind == event.KindAction && e.Witness != 0 && !e.IsExtension() && !slices.ContainsFunc(e.ListSubjects(), func(id message.ID) bool { return id.Sender.ID != e.Witness })
+}
+
+// getAttestedLink names the list of the actions of post that become trusted with its revocation.
+func getAttestedLink(post mesh.NodeID) string { return "attested/" + post.String() }
+
+// offerAttestedActions runs once in each idleInterval, and acts once for each revoked post.
+func (r *Replica) offerAttestedActions() {
+	r.getMembership(r.self) // refreshes r.members
+	for _, id := range r.members.revokedIDs {
+		if r.members.roster.GetContact(id).IsCommandPost && !slices.Contains(r.offeredPosts, id) {
+			r.offeredPosts = append(r.offeredPosts, id)
+			r.enqueue(input{apply: func(t *transaction) {
+				for _, action := range t.listLinked(getAttestedLink(id)) {
+					t.indexEvent(action)
+				}
+			}, isIndependent: true})
+		}
+	}
+}
+
+// backUpImport takes each new event. Formats 1 to 4 did not store the addressed team, so only this handheld knows that it may
+// read an imported marker or urgent text. It therefore leaves its version with the author, in a kindBackup.
+func (r *Replica) backUpImport(step *input, t *transaction) {
+	stored := t.events[step.record.ID]
+	if stored == nil || stored.isTombstone() || stored.Kind != event.KindMarker && stored.Kind != event.KindMessage || stored.GetAuthor() == r.self {
+		return
+	}
+	own := stored.Event
+	if own.Witness != r.self {
+		if stored.ImportedScopes == nil || event.Intersects(r.getMembership(r.self).Present, stored.Scopes...) {
+			return
+		}
+		own.Scopes = stored.ImportedScopes
+	}
+	isShared := slices.Contains(own.Scopes, event.All) || r.isPost(r.self) && event.IncludesPosts(own.Scopes)
+	if isShared || !slices.Contains(own.Scopes, event.NewPersonScope(own.GetAuthor(), own.Phone)) { // the content of a deleted marker stays here
+		return
+	}
+	digest := sha256.Sum256(event.AppendID(wire.Buffer(kindBackup), own.ID))
+	header := event.Event{
+		ID:   message.ID{Sender: mesh.Peer{ID: r.self, Incarnation: mesh.Incarnation(binary.BigEndian.Uint64(digest[:]))}, Sequence: 1},
+		Kind: kindBackup, Traits: event.Bulk, SentAt: own.SentAt, Scopes: event.NormalizeScopes([]event.Scope{event.NewHandheldScope(r.self), event.NewHandheldScope(own.GetAuthor())}),
+	}
+	body := event.AppendRecord(nil, event.Sign(own, stored.GetShownBody(), r.config.Signer), true)
+	r.enqueue(input{record: event.Sign(header, body, r.config.Signer), isImported: true})
+}
+
+// restoreImport takes each new event, and acts on the result of backUpImport of this handheld or of one that it has replaced.
+func (r *Replica) restoreImport(step *input) {
+	if step.record.Kind != kindBackup || step.peer == 0 || !r.GetViewpoint().IsOwn(step.record.GetAuthor()) {
+		return
+	}
+	reader := wire.NewReader(step.record.Body)
+	if imported := event.ReadRecord(reader); reader.Err() == nil && (imported.Kind == event.KindMarker || imported.Kind == event.KindMessage) {
+		imported.ReceivedAt = r.getWallTime()
+		r.Import([]*event.Record{imported}, nil)
+	}
+}

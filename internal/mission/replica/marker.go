@@ -1,0 +1,79 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/vuhara/swarmnet/internal/mission/event"
+	"github.com/vuhara/swarmnet/internal/protocol/message"
+)
+
+// Invariant: whoever has a marker gets its later edits and its deletion, unless their sender has chosen other addressees.
+// An edit without addresses goes to the scopes of all edits that its author has. A deletion without addresses is also a
+// status event, so its header reaches the readers of the edits that its author lacks.
+
+// markerClockStep is the least distance between the clocks of a change and of the edit that it follows. A repetition adds
+// only 1, so it beats no change that its author has not heard of, even one from a clock that is behind.
+const markerClockStep = 1000
+
+// listMarkerEdits returns the highest edit of each audience, and the pending ones, in ascending order.
+func (r *Replica) listMarkerEdits(t *transaction, topic string) (edits []*event.Record) {
+	for _, stored := range t.listLinked(topic) {
+		edits = append(edits, stored.Record)
+	}
+	for _, pending := range r.author.pending.All() {
+		if pending.Kind == event.KindMarker && pending.GetTopic() == topic {
+			edits = append(edits, pending)
+		}
+	}
+	slices.SortFunc(edits, func(a, b *event.Record) int { return event.Compare(&a.Event, &b.Event) })
+	return edits
+}
+
+// prepareMarker takes an edit whose Clock exceeds those of its topic.
+func (r *Replica) prepareMarker(t *transaction, e *event.Event, request *message.Request, options Options) {
+	edits := r.listMarkerEdits(t, e.GetTopic())
+	if len(edits) > 0 && options.Clock == 0 {
+		if latest := edits[len(edits)-1]; !e.Has(event.End) && event.IsSameMarker(latest.Body, request.Body) {
+			e.Clock = latest.Clock + 1
+		} else {
+			e.Clock = max(e.Clock, latest.Clock+markerClockStep)
+		}
+	}
+	if event.IsUnaddressed(*request) {
+		if e.Has(event.End) {
+			e.Traits |= event.Status
+		}
+		ownScopes := slices.Clone(e.Scopes)
+		for _, edit := range edits {
+			e.Scopes = append(e.Scopes, edit.Scopes...)
+		}
+		e.Scopes = event.NormalizeScopes(e.Scopes)
+		r.addRecipients(request, slices.DeleteFunc(slices.Clone(e.Scopes), func(scope event.Scope) bool { return slices.Contains(ownScopes, scope) }))
+	}
+	addField(request, "version", e.Clock)
+}
+
+// addRecipients makes request reach the members of scopes. A repair serves those for whom the message has no space.
+func (r *Replica) addRecipients(request *message.Request, scopes []event.Scope) {
+	if slices.Contains(scopes, event.All) {
+		if len(request.Body) <= message.MaxAllHandsBodyBytes {
+			request.Channel, request.IncludesSender, request.Recipients, request.Groups = message.AllHands, true, nil, nil
+		}
+		return
+	}
+	contacts := r.config.GetRoster()
+	request.Recipients = slices.Clone(request.Recipients)
+	groupCount := len(request.Recipients) // of the recipients on which every person reads it
+	for _, scope := range scopes {        // those of persons are last
+		for _, id := range event.ListMembers(contacts, scope) {
+			switch {
+			case !contacts.IsEnrolled(id) || id.IsCamera() || slices.Contains(request.Recipients[:groupCount], id):
+			case scope.Kind != event.ScopePerson:
+				request.Recipients, groupCount = append(request.Recipients, id), groupCount+1
+			case len(request.RecipientPhones) < message.MaxRecipientPhones:
+				request.Recipients, request.RecipientPhones = append(request.Recipients, id), append(request.RecipientPhones, message.Phone{Handheld: id, Callsign: scope.Name})
+			}
+		}
+	}
+	request.Recipients = slices.Compact(slices.Sorted(slices.Values(request.Recipients)))
+}

@@ -1,0 +1,136 @@
+package console
+
+import (
+	"fmt"
+	"html"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/mission/event"
+	"github.com/vuhara/swarmnet/internal/mission/fold"
+	"github.com/vuhara/swarmnet/internal/protocol/message"
+)
+
+// listMarkerAddresses returns the addresses and the authors of the edits of the marker uid that sender has.
+func (h *history) listMarkerAddresses(sender *commandPost, uid string) (addresses []string) {
+	waitUntilIdle()
+	ids, err := sender.ListTopic(h.t.Context(), "marker/"+uid)
+	require.NoError(h.t, err)
+	for _, id := range ids {
+		edit := h.findRoot(id.String())
+		addresses = append(append(addresses, edit.addresses...), id.Sender.ID.String())
+		if edit.hasDefaultAudience {
+			addresses = append(addresses, "Ana@"+id.Sender.ID.String())
+		}
+	}
+	return addresses
+}
+
+// sendUnaddressedEdit sends marker as TAK does without destinations. Everybody who has an edit that sender has may read it.
+func (h *history) sendUnaddressedEdit(sender *commandPost, marker client.Marker) {
+	connected := h.radio.Swap(nil) // no repair brings a further edit in between
+	defer h.radio.Store(connected)
+	addresses := h.listMarkerAddresses(sender, marker.UID)
+	h.sendRoot(sender, "", marker, marker.Remarks)
+	sent := getLastItem(h.roots)
+	sent.addresses = slices.Compact(slices.Sorted(slices.Values(slices.Concat(sent.addresses, addresses, []string{"Ana@" + sender.self.String()}))))
+}
+
+// checkMarkers requires that a marker whose highest edit is a deletion without addresses is open on no handheld that has
+// an edit from a sender or a holder of that deletion.
+func (o *oracle) checkMarkers() {
+	for _, p := range o.listNodes() {
+		for _, record := range listAllIncidents(p, "") {
+			for _, sent := range o.roots {
+				deletion := o.surviving[sent.id]
+				if !record.IsMarker() || !record.IsOpen() || !sent.hasDefaultAudience || deletion == nil || !deletion.Has(event.End) || fold.MarkerPrefix+deletion.Key != record.ID {
+					continue
+				}
+				for _, edit := range o.held[p.self] {
+					isServed := edit.Kind == event.KindMarker && edit.Key == deletion.Key && edit.Clock == uint64(record.Marker.Version) && o.isServed(deletion, edit)
+					require.False(o.t, isServed && edit.Clock < deletion.Clock, "%s shows the edit %s, which %s has deleted", p.self, edit.ID, deletion.ID)
+				}
+			}
+		}
+	}
+}
+
+// listValidRoots omits the withdrawn sightings.
+func listValidRoots(record *fold.Incident) (ids []string) {
+	for index, id := range record.MessageIDs {
+		if record.Kind != fold.KindSurvivor || record.Sightings[index].WithdrawnAt.IsZero() {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// checkStatusesAgree requires that each incident of a rescuer has the status and the assignee of a post's incident with one of its
+// roots. That is undecided only while the posts show one of those as new, because of a root that the rescuer may lack.
+func (o *oracle) checkStatusesAgree() {
+	records := slices.DeleteFunc(listAllIncidents(o.pickNode(true), ""), func(record *fold.Incident) bool { return record.IsPrivate })
+	for _, p := range o.listNodes() {
+		for _, shown := range slices.Concat(listAllIncidents(p, ""), listAllIncidents(p, "Ana")) {
+			ids, matchedCount, isEqual := listValidRoots(shown), 0, false
+			for _, record := range records {
+				if hasCommonMessage(record, shown) {
+					matchedCount += len(slices.DeleteFunc(listValidRoots(record), func(id string) bool { return !slices.Contains(ids, id) }))
+					isEqual = isEqual || record.Status == client.ResponseNew || record.Status == shown.Status && (!record.IsOpen() || record.AssigneeAddress == shown.AssigneeAddress)
+				}
+			}
+			if shown.State == fold.StateActive && matchedCount > 0 && matchedCount == len(ids) && !isEqual {
+				index := slices.IndexFunc(records, func(record *fold.Incident) bool { return hasCommonMessage(record, shown) })
+				require.Fail(o.t, "statuses differ", "%s disagrees with the posts on %s", p.self, o.describe(p, records[index]))
+			}
+		}
+	}
+}
+
+var cellPattern = regexp.MustCompile(`(?s)<td[^>]*>(.*?)</td>`)
+
+// listLogRows returns the time, author, subject and event of each row of the shift report's log.
+func (p *commandPost) listLogRows() (rows [][]string) {
+	_, log := p.getShiftReport()
+	var cells []string
+	for _, match := range cellPattern.FindAllStringSubmatch(log, -1) {
+		cells = append(cells, html.UnescapeString(match[1]))
+	}
+	return slices.Collect(slices.Chunk(cells[:len(cells)/4*4], 4))
+}
+
+// checkShiftLog requires one row for each mayday and marker edit for the posts, with its own time and text, and one for each action on a mayday.
+func (o *oracle) checkShiftLog() {
+	post := o.pickNode(true)
+	rows, held := post.listLogRows(), o.held[post.self]
+	countRows := func(sentAt string, matches func(row []string) bool) (count int) {
+		for _, row := range rows {
+			if row[0] == sentAt && matches(row) {
+				count++
+			}
+		}
+		return count
+	}
+	for _, sent := range o.roots {
+		record := held[sent.id]
+		if record == nil || !event.IncludesPosts(record.Scopes) || sent.secret == "" || !sent.isMayday && (record.Kind != event.KindMarker || record.Has(event.End)) {
+			continue
+		}
+		require.Equal(o.t, 1, countRows(record.SentAt.Format(reportTimeLayout), func(row []string) bool {
+			return strings.Contains(row[1], sent.callsign) && slices.Equal(secretPattern.FindAllString(row[2], -1), []string{sent.secret}) && (row[3] == "reported" || row[3] == "edited")
+		}), "rows of %s in %q", sent.secret, rows)
+	}
+	for _, action := range held {
+		namesMayday := slices.ContainsFunc(action.Names, func(id message.ID) bool {
+			return held[id] != nil && held[id].Kind == event.KindMayday && event.IncludesPosts(held[id].Scopes)
+		})
+		if action.Kind == event.KindAction && !action.IsExtension() && namesMayday {
+			require.Positive(o.t, countRows(action.SentAt.Format(reportTimeLayout), func(row []string) bool {
+				return row[1] == o.getContact(action.GetAuthor()).Callsign && strings.HasPrefix(row[3], fmt.Sprint(action.Status))
+			}), "rows of the action %s in %q", action.ID, rows)
+		}
+	}
+}

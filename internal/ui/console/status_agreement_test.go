@@ -1,0 +1,148 @@
+package console
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/mission/event"
+	"github.com/vuhara/swarmnet/internal/protocol/message"
+)
+
+func TestReportingTeamSeesTheAssignmentAfterAWithdrawal(t *testing.T) {
+	runMission(t, func(m *mission) {
+		id := m.sendImageReport(1)
+		m.sendImageReport(3)
+		m.respond(m.nodes[0], id, client.ResponseAssigned, "h3")
+		m.deliverAll()
+		m.sendImageReport(2)
+		m.send(m.nodes[1], "", client.SurvivorReport{JobID: "job", IsWithdrawn: true})
+		m.deliverAll()
+		require.Equal(m.t, client.ResponseAssigned, m.nodes[0].listIncidents("")[0].Status)
+		require.Equal(m.t, client.ResponseAssigned, m.nodes[2].listIncidents("")[0].Status, "the reporting team has another status")
+	})
+}
+
+func TestAssigneeWithANearbySightingLearnsOfAWithdrawal(t *testing.T) {
+	runMission(t, func(m *mission) {
+		post, assignee := m.nodes[0], m.nodes[2]
+		m.send(m.nodes[3], "", newReport("first", getPositionEast(0, 5)))
+		m.send(m.nodes[1], "", newReport("between", getPositionEast(20, 25)))
+		id := m.send(m.nodes[1], "", newReport("assigned", getPositionEast(40, 5)))
+		m.deliverAll()
+		require.Len(m.t, post.listIncidents(""), 2)
+		m.respond(post, id, client.ResponseAssigned, "h2")
+		m.deliverAll()
+		require.Len(m.t, listAssignments(assignee), 1)
+		m.send(m.nodes[1], "", client.SurvivorReport{JobID: "assigned", IsWithdrawn: true})
+		m.deliverAll()
+		require.Empty(m.t, summarizeIncidents(listAssignments(assignee)), "the assignment has not ended")
+	})
+}
+
+func TestFurtherScanOfAClosedImageIsClosedOnItsTeam(t *testing.T) {
+	runMission(t, func(m *mission) {
+		m.respond(m.nodes[0], m.sendImageReport(1), client.ResponseClosed, "")
+		m.deliverAll()
+		m.sendImageReport(3)
+		require.Empty(m.t, m.nodes[0].listIncidents("status=open"))
+		require.Empty(m.t, summarizeIncidents(m.nodes[3].listIncidents("status=open")), "the second team's finding is open")
+	})
+}
+
+func TestFullLogTakesAFindingThatIsAssignedToItsTeam(t *testing.T) {
+	runMission(t, func(m *mission) {
+		rescuer := m.nodes[2]
+		rescuer.setCapacity(2 << 20)
+		ids := m.sendPaddedFindings(m.nodes[1], 90)
+		m.deliverAll()
+		id := getLastItem(ids)
+		require.False(m.t, rescuer.hasEvent(id), "the log is not full")
+		m.respond(m.nodes[0], id, client.ResponseAssigned, "north")
+		m.deliverAll()
+		require.Len(m.t, listAssignments(rescuer), 1)
+		require.True(m.t, rescuer.hasEvent(id), "the assignee lacks the finding")
+	})
+}
+
+func TestReplacementGetsALostPostsActionsOfAnEarlierFormat(t *testing.T) {
+	runMission(t, func(m *mission) {
+		id := m.send(m.nodes[1], "", client.Mayday{}, allHands)
+		m.deliverAll()
+		m.respond(m.nodes[0], id, client.ResponseClosed, "")
+		m.deliverAll()
+		m.revoke(0)
+		m.revoke(firstPost)
+		m.restartFromThirdFormat(m.listNodes()...)
+		replacement := m.enrollEmptyPost("Replacement")
+		m.deliverAll()
+		require.Empty(m.t, m.nodes[1].listIncidents("status=open"))
+		require.Empty(m.t, summarizeIncidents(replacement.listIncidents("status=open")), "the closed mayday is open on the new post")
+	})
+}
+
+func TestAnyPostExtendsAnActionOnceAndAfterARestart(t *testing.T) {
+	runMission(t, func(m *mission) {
+		post, other, sender := m.nodes[0], m.nodes[firstPost], m.nodes[3]
+		m.respond(other, m.sendImageReport(1), client.ResponseClosed, "")
+		m.deliverAll()
+		m.revoke(firstPost)
+		report := newFinding("job", "", 0, 0.9)
+		report.ImageDigest = "same"
+		m.send(sender, "", report)
+		m.deliver(getLastItem(sender.listSent()), post)
+		waitUntilIdle()
+		require.Empty(m.t, post.listSent(), "the post waits for the author of the closure")
+		m.restart(post)
+		m.deliverAll()
+		m.requireNothingOpen(m.listNodes()...)
+		require.Len(m.t, post.listSent(), 1)
+		require.Len(m.t, post.listIncidents("")[0].Actions, 1, "an extension is no further action")
+	})
+}
+
+func TestTeamSeesNoAssigneeAtTheSightingBesideAWithdrawnOne(t *testing.T) {
+	runMission(t, func(m *mission) {
+		m.send(m.nodes[3], "", newReport("first", getPositionEast(0, 5)))
+		besideID := m.send(m.nodes[1], "", newReport("between", getPositionEast(20, 25)))
+		id := m.send(m.nodes[1], "", newReport("assigned", getPositionEast(40, 5)))
+		m.deliverAll()
+		m.respond(m.nodes[0], id, client.ResponseAssigned, "h3")
+		m.send(m.nodes[1], "", client.SurvivorReport{JobID: "assigned", IsWithdrawn: true})
+		m.deliverAll()
+		require.Equal(m.t, []string{"survivor h1 active new"}, summarizeIncidents(m.nodes[2].listIncidents("message_id="+besideID)))
+	})
+}
+
+func TestPostThatIsRevokedAfterTheImportHasItsActionsPassedOn(t *testing.T) {
+	runMission(t, func(m *mission) {
+		id := m.send(m.nodes[1], "", client.Mayday{}, allHands)
+		m.deliverAll()
+		m.respond(m.nodes[0], id, client.ResponseAssigned, "h3")
+		m.deliverAll()
+		m.restartFromThirdFormat(m.nodes[1], m.nodes[2], m.nodes[3])
+		waitUntilIdle()
+		m.revoke(0)
+		m.revoke(firstPost)
+		replacement := m.enrollEmptyPost("Replacement")
+		m.deliverAll()
+		require.Equal(m.t, []string{"mayday h1 active assigned h3"}, summarizeIncidents(replacement.listIncidents("")))
+	})
+}
+
+func TestRescuerCannotAttestAnActionOnAnotherHandheldsMayday(t *testing.T) {
+	runMission(t, func(m *mission) {
+		ids := event.ParseIDs(m.send(m.nodes[1], "", client.Mayday{}, allHands))
+		m.deliverAll()
+		m.revoke(firstPost)
+		closure := event.Event{
+			ID: message.ID{Sender: mesh.Peer{ID: m.nodes[firstPost].self}, Sequence: 1}, Kind: event.KindAction, Traits: event.Status, Clock: 1,
+			Scopes: []event.Scope{event.All}, Names: ids, Decision: event.Decision{Status: client.ResponseClosed},
+		}
+		require.NoError(m.t, m.nodes[2].ImportEvents(m.t.Context(), []*event.Record{{Event: closure}}))
+		m.deliverAll()
+		require.Len(m.t, m.nodes[0].listIncidents("status=open"), 1)
+	})
+}

@@ -1,0 +1,39 @@
+# 645: Rescuers and posts disagreed
+
+Independent tests of the mission log and of upgrades found these, and the random histories the last but one.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A team showed an assigned finding as `new`, or a closed one as open | A root without an action took its status from other roots, which differ by team | A post sends an *extension*: an action with the deciding one's clock and ID that names those roots. The fold replaces it with the original, so histories, tasks and alarms see one action |
+| A cut-off post's acknowledgement and answer undid an assignment | Each action repeats the assignee, so two beat one | A change of the assignee takes the next multiple of 65,536 as its clock |
+| A former assignee got no "Stop" | The cut-off post had repeated it for a further mayday | `fold.findOverrulingAction` applies the change to that mayday too |
+| An assignee missed a withdrawal | It merged the withdrawn sighting with one that the post kept apart | A sighting with an ending update merges with no other, and that update goes to all of its readers |
+| A full log lacked its team's assigned finding | It was only in a bulk set | An assigned root is always in a set that is not bulk |
+| An assignee had another position than the posts | A closure that also named a private mayday joined a closed mayday to an open one | `fold.separateClosed` |
+| A post that was replaced during an upgrade reopened incidents | Only a post could attest an imported action | A rescuer attests a revoked post's actions on its own roots |
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A flag for actions that keep the assignee, with a second order in the fold | Rejected on paper. The sixth release and programs that use `Response.Compare` would choose another winner. They agree on the larger clock |
+| Give a root's readers the assignee's updates | Rejected on paper. A closed finding has none, and a moving mayday has one every 5 s |
+| End an assignment once all named sightings are withdrawn | Rejected on paper. A valid sighting of the same person may wait for the post's update, and its assignee would be stopped |
+| Accept any rescuer's attestation of a revoked post | Rejected. A captured handheld could end other people's maydays |
+
+## Cost
+
+One message from a post for each change that adds unnamed roots to a handled incident, and one more set for an assigned finding. The sixth release lists an extension as a further action without an operator.
+While it runs beside this one, their sets of ending updates and of assigned findings can differ, so comparisons offer those events again.
+
+## Tests
+
+`console/status_agreement_test.go`, `console/concurrent_assignment_test.go` and `TestAssigneeHasThePostsPositionAfterTheSenderLostItsDisk`. The random histories have `checkStatusesAgree`.
+Its first 150 histories found two gaps of the fix: a root kept the status `new` under the same assignee, and the joined closed mayday above.
+
+## Open
+
+- A lost post's imported action on a finding with several senders is not attested.
+- The oracle accepts any status on a rescuer while the posts show the incident as `new`, because the further root may be one that the rescuer may not read.
+- Two findings that were assigned separately still keep both assignees until the next action.
+- Of two concurrent actions, the one with the verdict `person` can lose.
