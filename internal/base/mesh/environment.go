@@ -48,6 +48,8 @@ type Environment struct {
 	Deferral time.Duration
 	// CrowdExcess is the number of ordinary cells that this drone's handhelds would fill, less one, and at least zero. See GetCellWeight.
 	CrowdExcess float64
+	// CopyPriority, from 0 to MaxCopyPriority, is how often this drone halves the contention windows of its second copies.
+	CopyPriority int
 
 	wakeTime time.Duration
 	retries  retryBucket
@@ -137,6 +139,9 @@ const (
 
 // Never is a time or a duration that exceeds every other.
 const Never = time.Duration(math.MaxInt64)
+
+// MaxCopyPriority is the highest Environment.CopyPriority.
+const MaxCopyPriority = 3
 
 // GetCellWeight returns this drone's claim on shared airtime, relative to a drone with an ordinary number of handhelds. With equal
 // claims for all drones, a crowd would be refused long before a channel is full.

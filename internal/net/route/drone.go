@@ -88,6 +88,7 @@ func (d *droneRole) runTimers(now time.Duration) {
 	}
 	if d.neighbors.isShared {
 		d.updater.runTimers(now)
+		d.topology.setCopyPriority(d.neighbors.environment.CopyPriority, now)
 	}
 	d.directory.serveOutboxes(now)
 }

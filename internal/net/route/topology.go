@@ -78,8 +78,8 @@ type MeshSurroundings struct {
 	MaxRangeMetres, MinSignalDBm float64
 	// MaxSignalDBm is the signal of the nearest drone, which gets most second copies.
 	MaxSignalDBm float64
-	// CellWeight is mesh.Environment.GetCellWeight, or 0 before the first beacon.
-	CellWeight float64
+	// CopyPriority is mesh.Environment.CopyPriority.
+	CopyPriority int
 }
 
 // heardDrone is what the mesh beacons of one drone show.
@@ -113,6 +113,7 @@ type topology struct {
 	startTime    time.Duration // of the first beacon
 	hasReviewed  bool
 	heardCount   int // MeshSurroundings.HeardCount as of the latest review
+	copyPriority int // MeshSurroundings.CopyPriority
 
 	heard   []*heardDrone // by drone ID
 	ranking []*heardDrone // strongest first, as of the latest review
@@ -279,8 +280,16 @@ func (t *topology) reviewLinks(now time.Duration, hasAllRoutes bool) {
 	}
 }
 
+// setCopyPriority adapts the radios at once, because a copy lasts less than the interval between two reviews.
+func (t *topology) setCopyPriority(priority int, now time.Duration) {
+	if priority != t.copyPriority && t.hasReviewed {
+		t.copyPriority = priority
+		t.adaptRadio(now)
+	}
+}
+
 func (t *topology) adaptRadio(now time.Duration) {
-	surroundings := MeshSurroundings{MaxSignalDBm: t.ranking[0].signalDBm, BusyShare: t.neighbors.layer.GetMeshBusyShare(), CellWeight: t.neighbors.environment.GetCellWeight()}
+	surroundings := MeshSurroundings{MaxSignalDBm: t.ranking[0].signalDBm, BusyShare: t.neighbors.layer.GetMeshBusyShare(), CopyPriority: t.copyPriority}
 	for _, h := range t.ranking {
 		if now-h.heardTime < rangeLifetime {
 			surroundings.HeardCount++

@@ -99,7 +99,7 @@ func (r *meshRadio) getSettings(surroundings route.MeshSurroundings) radio.Setti
 		if r.third.isOn() {
 			mask = weakLinksRateMask
 			settings.Windows[radio.CategoryBestEffort] = radio.ContentionWindow{Min: 511, Max: 1023}
-			settings.Windows[radio.CategoryBackground] = divideWindow(radio.ContentionWindow{Min: 127, Max: 255}, surroundings.CellWeight)
+			settings.Windows[radio.CategoryBackground] = divideWindow(radio.ContentionWindow{Min: 127, Max: 255}, surroundings.CopyPriority)
 		}
 	}
 	if isNarrow && surroundings.HeardCount >= narrowCrowdedCount {
@@ -112,11 +112,9 @@ func (r *meshRadio) getSettings(surroundings route.MeshSurroundings) radio.Setti
 	return settings
 }
 
-// divideWindow divides window by the power of two that is nearest to cellWeight, and at most by 4. A drone above a crowd has
-// that many more copies to send. See journal/crowds.md.
-func divideWindow(window radio.ContentionWindow, cellWeight float64) radio.ContentionWindow {
-	shift := int(math.Round(math.Log2(min(max(cellWeight, 1), 4))))
-	return radio.ContentionWindow{Min: window.Min >> shift, Max: window.Max >> shift}
+// divideWindow halves window copyPriority times. See journal/copy-priority.md.
+func divideWindow(window radio.ContentionWindow, copyPriority int) radio.ContentionWindow {
+	return radio.ContentionWindow{Min: window.Min >> copyPriority, Max: window.Max >> copyPriority}
 }
 
 // getMeshWindows returns contention windows in proportion to heardCount, so that the frames on the air at once do not grow with it.

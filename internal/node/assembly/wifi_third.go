@@ -75,7 +75,7 @@ func (r *thirdRadio) getSettings(surroundings route.MeshSurroundings) radio.Sett
 	}
 	if surroundings.HeardCount >= crowdedCount {
 		windows[radio.CategoryBestEffort].Min = 255
-		windows[radio.CategoryBackground] = divideWindow(radio.ContentionWindow{Min: 255, Max: 255}, surroundings.CellWeight) // a doubled window would starve the copies of weak links
+		windows[radio.CategoryBackground] = divideWindow(radio.ContentionWindow{Min: 255, Max: 255}, surroundings.CopyPriority) // a doubled window would starve the copies of weak links
 	}
 	if slots := t.MinWindowSlots; slots != 0 {
 		windows[radio.CategoryBackground] = radio.ContentionWindow{Min: slots, Max: max(slots, maxWindowSlots)}

@@ -85,6 +85,7 @@ func (w *Worker) Tick() {
 	}
 	w.pollProgress(now)
 	w.serveStarts(now)
+	w.environment.CopyPriority = w.getCopyPriority(now)
 	if now >= w.updateAt {
 		w.updateTasks(now)
 	}
