@@ -20,6 +20,8 @@ const (
 	standardDeadline, minLongTransfer = 3 * time.Second, RefusalTimeout / 2
 	// unansweredDelay is the forecast of a drone that gives none, as behind a deep radio queue.
 	unansweredDelay = 4 * RefusalTimeout
+	// minRefusalSyncTime is left for the timer and the sync of a refusal on an idle handheld.
+	minRefusalSyncTime = 20 * time.Millisecond
 )
 
 // delayWeights scales the slip and the lag of a started job.
@@ -32,10 +34,20 @@ var (
 	finalWeights = delayWeights{slip: 0.4, lag: 0.3}
 )
 
-// decideAdmission refuses a job that is not admitted by RefusalTimeout. Shortly before, it asks for the
+// getRefusalAge returns the age at which job is refused unless it is admitted. On a shared channel, a slow upload has taken
+// airtime from other jobs and often ends just after RefusalTimeout. It gets the part of SyncAllowance that the refusal does not need.
+func (r *Requester) getRefusalAge(job *openJob) time.Duration {
+	age := RefusalTimeout
+	if job.isPlaced && job.isDurable && job.phase != phaseBackoff && r.transfers.IsShared(job.ingress) {
+		age += max(0, SyncAllowance-minRefusalSyncTime-2*(max(job.firstSyncDelay, r.store.GetSyncDelay())+r.environment.GetSustainedLag()))
+	}
+	return min(age, job.Deadline)
+}
+
+// decideAdmission refuses a job that is not admitted by getRefusalAge. Shortly before, it asks for the
 // last forecast, and in its last turn it admits a job that the rule accepts. acceptJob judges a stored job earlier.
 func (r *Requester) decideAdmission(job *openJob, now time.Duration) {
-	refuseAt := job.submittedAt + min(RefusalTimeout, job.Deadline)
+	refuseAt := job.submittedAt + r.getRefusalAge(job)
 	if r.isDue(refuseAt, now) {
 		r.refuseJob(job)
 		return

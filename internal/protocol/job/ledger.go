@@ -40,6 +40,7 @@ type openJob struct {
 	input              []byte // nil after a restart, unless the job allows a late result
 	isInputWritten     bool
 	isDurable          bool
+	firstSyncDelay     time.Duration // the store forgets it while the job waits
 	isRecovered        bool          // an earlier incarnation submitted it
 	syncedToken        token         // the token of the latest synced record
 	rewriteAt          time.Duration // non-zero after a failed write
@@ -174,7 +175,7 @@ func (l *ledger) writeHint(job *openJob) {
 func (l *ledger) publishStatus(job *openJob, written Status) {
 	previous := job.published
 	if !job.isDurable {
-		job.isDurable = true
+		job.isDurable, job.firstSyncDelay = true, l.store.GetSyncDelay()
 		l.notifyObservers(previous)
 		if job.isAdmissionHeld {
 			l.requestUpdate()

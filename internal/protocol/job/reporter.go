@@ -91,13 +91,17 @@ func (r *reporter) sendReport(t *task) {
 	r.sendReportWithin(t, getUnrequestedBytes(t.queriedBy != 0), mesh.ClassUrgent)
 }
 
-// reportStorage reports that both drones have synced t's input. That is not urgent until the job might be refused.
+// reportStorage reports that both drones have synced t's input. That is not urgent unless the link's hold might
+// keep the report until the job is refused.
 func (r *reporter) reportStorage(t *task) {
 	if r.reportsThroughPartner(t) {
 		return // the partner reports that itself
 	}
-	class := mesh.ClassUrgent
-	if r.getNow()-t.createdAt < t.uploadWithin/2 {
+	class, next := mesh.ClassUrgent, t.id.Requester.ID
+	if _, isLinked := r.network.GetLink(next); !isLinked {
+		next = t.copy.GetPartner()
+	}
+	if link, _ := r.network.GetLink(next); t.createdAt+t.uploadWithin-r.getNow() > RefusalTimeout/2+link.Hold {
 		class = r.getProfile(t.id.Requester.ID).deferrableClass
 	}
 	r.sendReportWithin(t, getUnrequestedBytes(t.queriedBy != 0), class)

@@ -12,8 +12,9 @@ import (
 // does not show whether the channel still works. The time that copies take does, and corrects the factor. One drone has too
 // few such measurements, so neighbors average their corrections. See journal/upload-grants.md.
 const (
-	// The factor is 1 up to maxFreeBusyShare, and then grows as the idle share falls, by the power busyExponent.
-	maxFreeBusyShare, busyExponent = 0.4, 3
+	// The factor is 1 up to maxFreeBusyShare, or maxNarrowFreeBusyShare on a mesh of 20 MHz. It then grows as the idle share
+	// falls, by the power busyExponent.
+	maxFreeBusyShare, maxNarrowFreeBusyShare, busyExponent = 0.6, 0.4, 3
 	// maxGrantInterval guarantees the job that measures the channel again.
 	maxGrantInterval = 8 * time.Second
 
@@ -29,9 +30,9 @@ const (
 	// It also does so once no job has come for maxStartGap, or a past fault would refuse jobs for a minute on a busy channel.
 	maxStartGap                                    = 3 * time.Second
 	busyRecovery, idleRecovery, maxIdleUtilization = 0.05, 0.7, 0.35
-	// maxLevelLead bounds by how much the applied level exceeds the neighbors' mean. One blocked link raises the level as much as
-	// an overload does, and refusing the drone's next jobs would relieve nothing.
-	maxLevelLead = 1
+	// The applied level is at most the neighbors' mean, plus maxNarrowLevelLead on a mesh of 20 MHz. One blocked link raises the
+	// level as much as an overload does, and refusing the drone's next jobs would relieve nothing.
+	maxNarrowLevelLead = 1
 	// The time constants with which the level approaches the mean of the neighbors'. Their statuses are old, and would hold
 	// back a common rise.
 	upwardMixingTime, downwardMixingTime = time.Second, 3 * time.Second
@@ -76,7 +77,11 @@ func (t *throttle) getGrantTime(network mesh.Network) time.Duration {
 // getInterval returns the present time between two grants, for the link that has carried the latest copy.
 func (t *throttle) getInterval(link *mesh.Link) time.Duration {
 	idleShare := max(link.GrantedBytesPerSecond, 1) / max(link.BytesPerSecond, 1)
-	factor := math.Pow(max(1, (1-maxFreeBusyShare)/idleShare), busyExponent) * math.Exp(min(t.level, t.neighborMean+maxLevelLead))
+	freeBusyShare, maxLevel := maxFreeBusyShare, t.neighborMean
+	if link.NarrowBusyShare > 0 {
+		freeBusyShare, maxLevel = maxNarrowFreeBusyShare, maxLevel+maxNarrowLevelLead
+	}
+	factor := math.Pow(max(1, (1-freeBusyShare)/idleShare), busyExponent) * math.Exp(min(t.level, maxLevel))
 	return time.Duration(min(float64(t.copyAirtime)*factor, float64(maxGrantInterval)))
 }
 

@@ -8,7 +8,7 @@ import (
 
 const (
 	// RefusalTimeout is the age at which a job that is not admitted is refused, by the event loop or by any
-	// caller of Ticket.Refuse. The rest of the 2 s of promise P4 is left for the response.
+	// caller of Ticket.Refuse; see also getRefusalAge. The rest of the 2 s of promise P4 is left for the response.
 	RefusalTimeout = 1600 * time.Millisecond
 	// SyncAllowance is how long clients wait for the sync of a refusal or a failure that is due. After that they get
 	// the refusal without its sync, and Status.IsOverdue in place of the failure.

@@ -84,12 +84,18 @@ func (d *Driver) submitScheduledJob(operation Operation) {
 func (d *Driver) startRefusalTimer(offered *offeredJob) {
 	ticket, refusedAt := &job.Ticket{}, &atomic.Pointer[time.Duration]{}
 	offered.Ticket, offered.refusedAt = ticket, refusedAt
-	d.runtime.StartTimer(max(0, offered.scheduledAt+job.RefusalTimeout-d.Now()), func() {
-		_, isRefused := ticket.Refuse(job.Status{})
-		if isRefused {
+	refuseJob := func() {
+		if _, isRefused := ticket.Refuse(job.Status{}); isRefused {
 			refusedAt.CompareAndSwap(nil, new(d.Now()))
 		}
+	}
+	delay := offered.scheduledAt + job.RefusalTimeout - d.Now()
+	d.runtime.StartTimer(max(0, delay), func() {
+		if !ticket.IsDurable() {
+			refuseJob()
+		}
 	})
+	d.runtime.StartTimer(max(0, delay+job.SyncAllowance), refuseJob) // the client of a job that is on disk waits that much longer
 }
 
 func (d *Driver) prepareFile(ctx context.Context, _ string, file []byte) (executor.Prepared, error) {
