@@ -1,17 +1,14 @@
 package roster
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/identity"
 )
 
-// ListRevoked returns the revoked handhelds, ascending.
-func (r *Roster) ListRevoked() []mesh.NodeID {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(r.byID)), func(id mesh.NodeID) bool { return !r.byID[id].IsRevoked })
-}
+// ListRevoked returns the revoked handhelds, ascending. The caller must not modify the result.
+func (r *Roster) ListRevoked() []mesh.NodeID { return r.revoked }
 
 // ListFormerMembers returns the handhelds that are or ever were in team. Some may be revoked, or occur twice.
 func (r *Roster) ListFormerMembers(team string) []mesh.NodeID {

@@ -19,12 +19,7 @@ func (r *Roster) ListReachedPosts(sent message.Status) []mesh.NodeID {
 }
 
 func (r *Roster) HasRevokedPost() bool {
-	for _, contact := range r.byID {
-		if contact.IsCommandPost && contact.IsRevoked {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(r.revoked, func(id mesh.NodeID) bool { return r.byID[id].IsCommandPost })
 }
 
 func (r *Roster) HasHadPost() bool { return len(r.commandPosts) > 0 || r.HasRevokedPost() }

@@ -51,6 +51,7 @@ type Roster struct {
 	byCallsign   map[string]mesh.NodeID
 	teams        map[string][]mesh.NodeID // with revoked members
 	commandPosts []mesh.NodeID
+	revoked      []mesh.NodeID            // ascending
 	teamHistory  map[mesh.NodeID][]string // see identity.Membership.ListTeamHistory
 	movedByTeam  map[string][]mesh.NodeID // the inverse of teamHistory, by folded name
 
@@ -74,6 +75,7 @@ func New(origin geo.Origin, handhelds []Contact) *Roster {
 			r.teams[team] = append(r.teams[team], contact.ID)
 		}
 		if contact.IsRevoked {
+			r.revoked = append(r.revoked, contact.ID)
 			continue
 		}
 		r.Contacts = append(r.Contacts, contact)
@@ -81,6 +83,8 @@ func New(origin geo.Origin, handhelds []Contact) *Roster {
 			r.commandPosts = append(r.commandPosts, contact.ID)
 		}
 	}
+	slices.Sort(r.revoked)
+	r.revoked = slices.Clip(slices.Compact(r.revoked))
 	return r
 }
 

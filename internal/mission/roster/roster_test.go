@@ -52,3 +52,12 @@ func TestFormerMembersAreFoundWithoutReadingTheHistory(t *testing.T) {
 	require.Equal(t, []mesh.NodeID{mesh.HandheldID(7)}, moved.ListFormerMembers("Équipe H7"))
 	require.Less(t, testing.AllocsPerRun(10, func() { moved.ListFormerMembers("Équipe H7") }), float64(len(history)))
 }
+
+func TestRevokedHandheldsAreListedInOrderWithoutCameras(t *testing.T) {
+	id := mesh.HandheldID
+	contacts := []Contact{{ID: id(7), IsRevoked: true}, {ID: id(1), IsCommandPost: true}, {ID: mesh.DroneID(0).GetCamera(), IsRevoked: true}, {ID: id(3), IsRevoked: true}}
+	roster := New(geo.Origin{}, contacts).WithTeamHistory(nil)
+	require.Equal(t, []mesh.NodeID{id(3), id(7)}, roster.ListRevoked())
+	require.False(t, roster.HasRevokedPost())
+	require.True(t, New(geo.Origin{}, append(contacts, Contact{ID: id(2), IsCommandPost: true, IsRevoked: true})).HasRevokedPost())
+}
