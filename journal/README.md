@@ -196,6 +196,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Two channels for batches and copies](two-channels.md)
 - [Long copies, and where the interference comes from](long-copies.md)
 - [A priority for late second copies](copy-priority.md)
+- [Blockages that the radio reports](failure-reports.md)
 - [The baseline on Wi-Fi](wifi-baseline.md)
 - [From one job a second to two hundred on Wi-Fi](wifi-capacity.md)
 - [Where the time goes](time-budget.md)

@@ -2,6 +2,7 @@ package field
 
 import (
 	"context"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -24,6 +25,9 @@ type wifiRadio struct {
 	*signalRadio
 	client    *wifi.Client
 	overheard chan *wifi.Datagram
+	failures  *wifi.FailureMonitor
+	// failedPeers holds the destinations of the failure reports that Poll has not delivered.
+	failedPeers []radio.Address
 }
 
 // openWiFi connects to the process that runs the radios of config.WiFi.
@@ -32,7 +36,11 @@ func (p *process) openWiFi(config RadioConfig, base *signalRadio) error {
 	if err != nil {
 		return err
 	}
-	r := &wifiRadio{signalRadio: base, client: client, overheard: make(chan *wifi.Datagram, maxOverheardCount)}
+	failures, err := wifi.NewFailureMonitor()
+	if err != nil {
+		return err
+	}
+	r := &wifiRadio{signalRadio: base, client: client, failures: failures, overheard: make(chan *wifi.Datagram, maxOverheardCount)}
 	p.radio = r
 	for _, device := range client.Devices {
 		if device != nil {
@@ -52,6 +60,11 @@ func (p *process) openWiFi(config RadioConfig, base *signalRadio) error {
 			}
 		})
 		return nil
+	})
+	p.startTask(func(ctx context.Context) error {
+		return failures.Run(ctx, func(peer netip.AddrPort) {
+			p.loop.Post(func() { r.failedPeers = append(r.failedPeers, udp.EncodeRadioAddress(peer)) })
+		})
 	})
 	p.loop.Every(conditionInterval, func() {
 		limitations, err := client.GetCondition()
@@ -78,6 +91,16 @@ func (r *wifiRadio) findDevice(address radio.Address) *wifi.Device {
 	return nil
 }
 
+// Send implements radio.Radio.
+func (r *wifiRadio) Send(destination radio.Address, data []byte, marking radio.Marking) {
+	r.Radio.Send(destination, data, marking)
+	if _, isBroadcast := broadcastRoles[destination]; !isBroadcast {
+		if device := r.findDevice(destination); device != nil {
+			r.failures.RecordUnicast(device, udp.DecodeRadioAddress(destination))
+		}
+	}
+}
+
 // SurveyChannel implements radio.Surveyor.
 func (r *wifiRadio) SurveyChannel(destination radio.Address) mesh.Channel {
 	if device := r.findDevice(destination); device != nil {
@@ -100,6 +123,12 @@ func (r *wifiRadio) Poll(receive func(radio.Packet)) {
 		}
 		receive(packet)
 	})
+	for _, peer := range r.failedPeers {
+		if device := r.findDevice(peer); device != nil {
+			receive(radio.Packet{Source: peer, Role: device.GetRole(), IsFailureReport: true})
+		}
+	}
+	r.failedPeers = r.failedPeers[:0]
 	for range len(r.overheard) {
 		datagram := <-r.overheard
 		receive(radio.Packet{Source: udp.EncodeRadioAddress(datagram.Source), Overheard: udp.EncodeRadioAddress(datagram.Destination), Data: datagram.Data})

@@ -16,3 +16,6 @@ func readChannelPlan(context.Context, *Config) (channelPlan, error) {
 
 // Serve fails on any system but Linux.
 func Serve(context.Context, *Config, *slog.Logger) error { return errNotLinux }
+
+// NewFailureMonitor fails on any system but Linux.
+func NewFailureMonitor() (*FailureMonitor, error) { return nil, errNotLinux }

@@ -75,6 +75,7 @@ type burstTransport struct {
 	segmentLoss float64
 	isOffered   bool // the datagrams, in the present series of probes
 	offerTime   time.Duration
+	failures    failureReports
 	meter       burstMeter
 	third       thirdPath
 }

@@ -272,7 +272,7 @@ func (b *burstTransport) sendProbe() {
 	b.isOffered = b.isOffered && !isFirst
 	timeout := b.getLaneTimeout(laneVoice)
 	if !b.isUp || b.probeCount > burstStallCount {
-		timeout = max(timeout, stalledProbeInterval)
+		timeout = max(timeout, b.getStalledProbeInterval())
 	}
 	b.probeTime = b.local.now + timeout
 }

@@ -1,6 +1,10 @@
 package radio
 
-import "github.com/vuhara/swarmnet/internal/base/mesh"
+import (
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+)
 
 // Role says what a Wi-Fi radio is for. A handheld has only RoleAccess.
 type Role uint8
@@ -18,6 +22,9 @@ var RoleNames = [RoleCount]string{"access", "mesh", "third"}
 
 // CoverageClassM is the distance that each step of Settings.CoverageClass adds.
 const CoverageClassM = 450
+
+// FailurePollInterval is the time between two readings of the counters of Settings.ReportsFailures.
+const FailurePollInterval = 25 * time.Millisecond
 
 // Device controls one Wi-Fi radio of a node with the operations of Linux's nl80211. Its packets pass through
 // the node's Radio. It is off until it is configured. No method blocks.
@@ -74,6 +81,9 @@ type Settings struct {
 	MinSignalDBm int8
 	// IsMonitoring also delivers the unicasts for other nodes that the radio decodes.
 	IsMonitoring bool
+	// ReportsFailures delivers a Packet with IsFailureReport for each peer whose count of dropped unicasts
+	// (NL80211_STA_INFO_TX_FAILED) has grown. The counts are read once in each FailurePollInterval.
+	ReportsFailures bool
 }
 
 // ContentionWindow bounds a back-off, in slots. Each value is one less than a power of two.

@@ -33,6 +33,9 @@ type Packet struct {
 	Role      Role
 	HasSignal bool
 	SignalDBm float64 // noisy; the level at which a link fails is not known to the node
+	// IsFailureReport marks a report without Data: a Device has dropped unicasts to Source after their last retry.
+	// See Settings.ReportsFailures.
+	IsFailureReport bool
 	// Data is valid only during the receive callback, which may modify it in place.
 	Data []byte
 }

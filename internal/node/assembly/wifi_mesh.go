@@ -77,7 +77,7 @@ func (r *meshRadio) getSettings(surroundings route.MeshSurroundings) radio.Setti
 	t := r.tuning
 	settings := radio.Settings{
 		Channel: cmp.Or(t.Channel, r.channel.Number), WidthMHz: cmp.Or(t.WidthMHz, r.channel.MaxWidthMHz), PowerDBm: cmp.Or(t.PowerDBm, r.channel.MaxPowerDBm),
-		RTSThresholdBytes: cmp.Or(t.RTSThresholdBytes, wideRTSThresholdBytes), MinSignalDBm: t.MinSignalDBm,
+		RTSThresholdBytes: cmp.Or(t.RTSThresholdBytes, wideRTSThresholdBytes), MinSignalDBm: t.MinSignalDBm, ReportsFailures: true,
 	}
 	isNarrow := settings.WidthMHz == narrowWidthMHz
 	settings.Windows = getMeshWindows(surroundings.HeardCount, isNarrow)

@@ -83,7 +83,7 @@ func (r *thirdRadio) getSettings(surroundings route.MeshSurroundings) radio.Sett
 	return radio.Settings{
 		Channel: cmp.Or(t.Channel, r.channel.Number), WidthMHz: cmp.Or(t.WidthMHz, r.channel.MaxWidthMHz), PowerDBm: cmp.Or(t.PowerDBm, r.channel.MaxPowerDBm),
 		CoverageClass: cmp.Or(t.CoverageClass, thirdCoverageClass), RTSThresholdBytes: cmp.Or(t.RTSThresholdBytes, thirdRTSThresholdBytes),
-		RateMask: cmp.Or(t.RateMask, mask), MinSignalDBm: t.MinSignalDBm, Windows: windows,
+		RateMask: cmp.Or(t.RateMask, mask), MinSignalDBm: t.MinSignalDBm, Windows: windows, ReportsFailures: true,
 	}
 }
 

@@ -32,7 +32,7 @@ func (r faultyRadio) Poll(receive func(radio.Packet)) {
 		return
 	}
 	r.Endpoint.Poll(func(packet radio.Packet) {
-		if filter(r.node.id, packet) {
+		if packet.IsFailureReport || filter(r.node.id, packet) {
 			receive(packet)
 		}
 	})

@@ -135,6 +135,7 @@ func (d *device) Configure(settings radio.Settings) error {
 	requested.Number, requested.WidthMHz, requested.PowerDBm = uint8(settings.Channel), uint8(min(max(settings.WidthMHz, 0), 255)), settings.PowerDBm
 	requested.CoverageClass, requested.RTSThresholdBytes = settings.CoverageClass, settings.RTSThresholdBytes
 	requested.RateMask, requested.MinSignalDBm, requested.IsMonitoring = settings.RateMask, settings.MinSignalDBm, settings.IsMonitoring
+	requested.ReportsFailures = settings.ReportsFailures
 	for category, window := range settings.Windows {
 		requested.Windows[category] = cmp.Or(window, defaultWindows[category])
 	}

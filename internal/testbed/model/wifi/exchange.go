@@ -205,6 +205,7 @@ func (s *station) finishExchange(acknowledged uint64) {
 		p.isFinished = acknowledged&(1<<position) != 0 || p.attemptCount == maxAttemptCount
 		if p.isFinished && acknowledged&(1<<position) == 0 {
 			s.getUsage(p.Marking.Kind).RetryDrops++
+			s.scheduleFailureReport(e.peer, p.Peer)
 		}
 	}
 	// The window follows the failures of the queue, whichever packets they hit.

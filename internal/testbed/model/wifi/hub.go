@@ -180,7 +180,7 @@ func (p *Port) acceptRecord(channelIndex int, record *Record) {
 	case d == nil || d.channelIndex != channelIndex:
 	case record.Type == recordSurvey && len(record.Data) == surveyBytes:
 		d.acceptSurvey(decodeSurvey((*[surveyBytes]byte)(record.Data)))
-	case record.Type != recordDelivery:
+	case record.Type != recordDelivery && record.Type != recordFailure:
 	case len(p.unread) >= maxUnreadBytes:
 		p.statistics.ReceiveQueueDrops++
 	default:
@@ -210,12 +210,16 @@ func (p *Port) Poll(receive func(radio.Packet)) {
 	}
 	var record Record
 	visitRecords(p.unread, &record, func() {
+		role := radio.Role(record.Marking.Category)
+		if record.Type == recordFailure {
+			receive(radio.Packet{Source: getAddress(record.Peer, role), Role: role, IsFailureReport: true})
+			return
+		}
 		p.statistics.DeliveredPackets++
 		p.statistics.DeliveredBytes += uint64(len(record.Data) + hardware.HeaderBytes)
 		if p.hub.ObserveDelivery != nil {
 			p.hub.ObserveDelivery(record.Time)
 		}
-		role := radio.Role(record.Marking.Category)
 		packet := radio.Packet{Source: getAddress(record.Peer, role), Role: role, HasSignal: true, SignalDBm: float64(record.SignalDBm), Data: record.Data}
 		if record.Overheard != 0 {
 			packet.Overheard = getAddress(record.Overheard, role)

@@ -65,6 +65,8 @@ type peer struct {
 	packets  [radio.CategoryCount][]*packet
 	usedTime time.Duration
 	rates    rateControl
+	// failureReportTime is that of the latest report that scheduleFailureReport has scheduled.
+	failureReportTime time.Duration
 }
 
 func (p *peer) hasPackets() bool {

@@ -11,7 +11,7 @@ import (
 // RecordType says what a Record asks for or reports. Zero is no type, and may be used as padding.
 type RecordType uint8
 
-// The first four types go from a Hub to a Medium, and the last two the other way.
+// The first four types go from a Hub to a Medium, and the last three the other way.
 const (
 	recordTuning        RecordType = iota + 1 // Data is a tuning; repeating it has no effect
 	recordLeave                               // ends the node's tuning that began no later than Time
@@ -19,6 +19,7 @@ const (
 	recordSurveyRequest                       // asks for a recordSurvey
 	recordDelivery                            // Peer is the source
 	recordSurvey                              // Data is a survey
+	recordFailure                             // unicasts to Peer have used all their attempts
 	recordTypeEnd
 )
 
@@ -107,6 +108,7 @@ type tuning struct {
 	Windows           [radio.CategoryCount]radio.ContentionWindow
 	MinSignalDBm      int8
 	IsMonitoring      bool
+	ReportsFailures   bool
 }
 
 func (t *tuning) appendTo(buffer []byte) []byte {
