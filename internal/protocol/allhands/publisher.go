@@ -24,6 +24,7 @@ const (
 // publication is an entry of this handheld that a recipient still lacks.
 type publication struct {
 	id          ID
+	lane        string
 	priority    Priority
 	isConfirmed bool
 	// isKnown reports that a drone has answered for it, so that a query replaces the next submission.
@@ -42,7 +43,7 @@ type publication struct {
 
 type publisher struct {
 	publications   ordered.Map[ID, *publication]
-	dueSubmissions [priorityCount]ordered.Map[ID, *publication]
+	dueSubmissions [priorityCount]submissionQueue
 	duePolls       [priorityCount]pollQueue
 	paidUntil      [priorityCount]time.Duration // of maxDeliveryBytesPerSecond
 	partitions     []mesh.NodeID                // that the handheld heard at the last check
@@ -51,9 +52,9 @@ type publisher struct {
 }
 
 // Publish submits the entry id, and follows its receipts until Withdraw. isConfirmed says that two drones had synced
-// it in an earlier run.
-func (e *Endpoint) Publish(id ID, priority Priority, isConfirmed bool) {
-	p := &publication{id: id, priority: priority, isConfirmed: isConfirmed, isKnown: isConfirmed}
+// it in an earlier run. The entries of one lane and priority are submitted in order, and the lanes take turns.
+func (e *Endpoint) Publish(id ID, lane string, priority Priority, isConfirmed bool) {
+	p := &publication{id: id, lane: lane, priority: priority, isConfirmed: isConfirmed, isKnown: isConfirmed}
 	p.timer.Fire = func() { e.queuePublication(p) }
 	e.publications.Set(id, p)
 	e.queuePublication(p)
@@ -94,7 +95,7 @@ func (e *Endpoint) PollAll() {
 
 func (e *Endpoint) dequeuePublication(p *publication) {
 	e.timers.Cancel(&p.timer)
-	e.dueSubmissions[p.priority].Delete(p.id)
+	e.dueSubmissions[p.priority].removePublication(p)
 	e.duePolls[p.priority].Delete(p.id)
 }
 
@@ -107,7 +108,7 @@ func (e *Endpoint) queuePublication(p *publication) {
 	if p.isPolled() {
 		e.duePolls[p.priority].Set(p.id, p)
 	} else {
-		e.dueSubmissions[p.priority].Set(p.id, p)
+		e.dueSubmissions[p.priority].addPublication(p)
 	}
 	e.timers.ScheduleWithin(&e.publishTimer, 0)
 }
@@ -146,12 +147,14 @@ func (e *Endpoint) sendDue() {
 	best := e.config.Outbox.ChooseDrone(0, 0)
 	for priority, class := range [priorityCount]mesh.Class{PriorityMayday: mesh.ClassUrgent, PriorityUrgent: mesh.ClassUrgent, PriorityOrdinary: mesh.ClassMessage} {
 		backlogBytes := e.config.Network.GetBacklog(best, class)
-		for _, p := range e.dueSubmissions[priority].All() {
+		queue := &e.dueSubmissions[priority]
+		for p := queue.getNext(); p != nil; p = queue.getNext() {
 			if delay := e.paidUntil[priority] - now - burstDuration; delay > 0 || backlogBytes >= maxBacklogBytes && p.priority != PriorityMayday {
 				e.timers.ScheduleWithin(&e.publishTimer, max(delay, mesh.TickInterval))
 				break
 			}
 			backlogBytes += e.sendPublication(p, best)
+			queue.endTurn(p)
 		}
 	}
 	e.sendDuePolls(best)

@@ -135,7 +135,7 @@ func (s *swarm) publishEntry(senderIndex int, priority Priority, sizeBytes int, 
 		}
 	}
 	sender.sent[id] = sent
-	sender.Publish(id, priority, false)
+	sender.Publish(id, "", priority, false)
 	return sent
 }
 

@@ -14,9 +14,11 @@ type Item struct {
 	Protocol mesh.Protocol // selects the Owner
 	// Origin and Destination are charged against quotas. A zero Destination stands for many.
 	Origin, Destination mesh.NodeID
-	Class               mesh.Class
-	Revision            uint64 // a higher revision replaces a lower one
-	Header, Body        []byte
+	// Recipients lists them for CheckAdmission, on the drone that gets the submission. It is not encoded.
+	Recipients   []mesh.NodeID
+	Class        mesh.Class
+	Revision     uint64 // a higher revision replaces a lower one
+	Header, Body []byte
 
 	// The remaining fields matter only until the first confirmation.
 

@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
@@ -24,7 +25,8 @@ const smallItemBytes = 8 << 10
 type usage struct {
 	capacityBytes, totalBytes int64
 	byAccount                 map[account]int64
-	byStream                  map[stream]int64 // of the items that arrived as urgent in this run
+	byStream                  map[stream]int64      // of the items that arrived as urgent in this run
+	byRecipient               map[mesh.NodeID]int64 // see ChargeRecipient
 }
 
 // account is an origin, a destination or a pair of them. It has the ID anyNode for the other. Jobs have
@@ -50,7 +52,7 @@ func (i *Item) getStream() stream {
 const anyNode = ^mesh.NodeID(0)
 
 func newUsage(capacityBytes int64) usage {
-	return usage{capacityBytes: capacityBytes, byAccount: map[account]int64{}, byStream: map[stream]int64{}}
+	return usage{capacityBytes: capacityBytes, byAccount: map[account]int64{}, byStream: map[stream]int64{}, byRecipient: map[mesh.NodeID]int64{}}
 }
 
 func (i *Item) listAccounts() (pair, origin, destination account) {
@@ -89,7 +91,44 @@ func (u *usage) isOverQuota(item *Item) bool {
 	pair, origin, destination := item.listAccounts()
 	freeBytes := u.getFreeBytes(12)
 	// All jobs of a handheld share one pair, whose quota is less than one large input.
-	return !pair.isJob && 5*u.byAccount[pair] >= freeBytes || u.byAccount[origin] >= freeBytes || item.Destination != 0 && u.byAccount[destination] >= freeBytes
+	if !pair.isJob && 5*u.byAccount[pair] >= freeBytes || u.byAccount[origin] >= freeBytes || item.Destination != 0 && u.byAccount[destination] >= freeBytes {
+		return true
+	}
+	return !pair.isJob && len(u.byRecipient) > 0 && u.isOverRecipientQuota(item, freeBytes)
+}
+
+// isOverRecipientQuota counts the messages to several too. An origin that holds little exceeds that quota until
+// a quarter is left, so that the backlog of others does not keep its report to an absent post out of custody.
+func (u *usage) isOverRecipientQuota(item *Item, freeBytes int64) bool {
+	pair, _, destination := item.listAccounts()
+	limitBytes, maxLimitBytes := freeBytes, 3*freeBytes
+	if u.byAccount[pair] < smallItemBytes {
+		limitBytes = maxLimitBytes
+	}
+	isFull := func(recipient mesh.NodeID) bool {
+		return u.byAccount[account{anyNode, recipient, false}]+u.byRecipient[recipient] >= limitBytes
+	}
+	switch {
+	case item.Destination != 0:
+		return isFull(item.Destination)
+	case item.Recipients != nil || u.byAccount[destination] < maxLimitBytes:
+		return slices.ContainsFunc(item.Recipients, isFull)
+	}
+	// An offer names no recipients, and its primary has checked them. The partner of many primaries still keeps a quarter.
+	for _, chargeBytes := range u.byRecipient {
+		if chargeBytes >= maxLimitBytes {
+			return true
+		}
+	}
+	return false
+}
+
+// GetChargeBytes returns the capacity that c takes.
+func (c *Copy) GetChargeBytes() int64 { return c.chargeBytes }
+
+// ChargeRecipient changes the account of one recipient of a message that has no Destination. The owner charges each that lacks the message.
+func (q *quotas) ChargeRecipient(recipient mesh.NodeID, deltaBytes int64) {
+	addCharge(q.usage.byRecipient, recipient, deltaBytes)
 }
 
 func getChargeBytes(item *Item, bodyBytes int) int64 {

@@ -85,7 +85,7 @@ func (s *sender) publishMessage(m *outgoing) {
 	}
 	s.logTails[m.lane] = m
 	if m.countUndelivered() > 0 {
-		s.log.Publish(allhands.ID(m.id), m.getPriority(), m.state == Stored)
+		s.log.Publish(allhands.ID(m.id), m.lane, m.getPriority(), m.state == Stored)
 	}
 }
 

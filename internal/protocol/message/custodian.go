@@ -170,6 +170,8 @@ func (c *Custodian) handleSubmit(sender mesh.NodeID, reader *wire.Reader) {
 	item.ID, item.Class, item.IsUrgent = e.id.String(), selectClass(e.urgent && fitsUrgentClass(len(item.Body))), e.urgent
 	if !e.hasAudience() && len(e.slots) == 1 {
 		item.Destination = e.slots[0].recipient
+	} else {
+		item.Recipients = e.listRecipients()
 	}
 	submitted := &pendingSubmission{
 		envelope: e, item: &item, queuedAt: c.Clock.Now() - min(waitTime, maxOfferAge), arrivedAt: c.Clock.Now(),

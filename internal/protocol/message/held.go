@@ -41,6 +41,8 @@ type heldMessage struct {
 	provenance
 	firstPartner mesh.NodeID // that confirmed the copy, or 0
 	isCarried    bool        // it came from a carrier, which learns of no receipt
+	// recipientChargeBytes counts against the quota of each recipient of tasks. It is zero if custody charges the only one.
+	recipientChargeBytes int64
 }
 
 // heldTask is the payload of a heldMessage for its recipient at index.
@@ -62,12 +64,16 @@ func (c *Custodian) holdMessage(added *custody.Copy, e *envelope) *heldMessage {
 	default:
 		h.createdBy = added.GetCreationTime()
 	}
+	if added != nil && added.Destination == 0 {
+		h.recipientChargeBytes = added.GetChargeBytes()
+	}
 	dueAt := c.Clock.Now() + h.getDelay()
 	for index, recipient := range recipients {
 		t := &heldTask{e.newTask(recipient), h, index}
 		t.isBackup = h.isBackup()
 		c.dispatcher.addTask(&t.task, t, dueAt)
 		h.tasks = append(h.tasks, t)
+		t.chargeRecipient(1)
 	}
 	h.countDeliveries(len(recipients))
 	h.recordDeliveries(func(index int) bool { return c.marks.isDelivered(e.id, recipients[index]) })
@@ -99,6 +105,12 @@ func (h *heldMessage) getDelay() (delay time.Duration) {
 	return delay
 }
 
+func (t *heldTask) chargeRecipient(sign int64) {
+	if h := t.message; h.recipientChargeBytes != 0 {
+		h.custodian.custody.ChargeRecipient(t.recipient, sign*h.recipientChargeBytes)
+	}
+}
+
 func (t *heldTask) getEnvelope() *envelope { return t.message.envelope }
 
 func (t *heldTask) getPredecessor() ID {
@@ -116,6 +128,7 @@ func (t *heldTask) getOffer() offer {
 func (t *heldTask) finish(isDelivered bool) {
 	h, c := t.message, t.message.custodian
 	t.cancel()
+	t.chargeRecipient(-1)
 	h.tasks = deleteElement(h.tasks, 0, t)
 	h.countDeliveries(-1)
 	h.hasDeliveries, h.hasRevocations = h.hasDeliveries || isDelivered, h.hasRevocations || !isDelivered
@@ -184,7 +197,9 @@ func (h *heldMessage) dropMessage() {
 	c.marks.writeDirtyPages()
 	for _, t := range h.tasks {
 		t.cancel()
+		t.chargeRecipient(-1)
 	}
+	h.recipientChargeBytes = 0
 	c.timers.Cancel(&h.reportTimer)
 	h.cancelThirdCopyNotice()
 	h.postponed = nil
