@@ -28,9 +28,6 @@ The "Open" part of each file in [bugs/](bugs) has what that fix left. Paths are 
 
 | Bug | Cause | Proposal |
 |---|---|---|
-| One absent recipient fills the drones | An item with several recipients has no destination in `custody.isOverQuota` | Charge it to the recipients that lack it |
-| One phone delays its handheld's other persons | `allhands` serves one queue for each priority | Let the persons take turns |
-| A drone that starts disarmed takes work | `hasLanded` needs an earlier arming | Hand over while disarmed, with a setting for ground tests |
 
 ## Leads
 
@@ -107,4 +104,4 @@ A reading of all documents found 40 contradictions, which were not checked again
 - `api.md` keeps a key for the whole mission. `guarantees.md` drops it with a lost disk, a backup or the retention.
 - `field-guide.md` says that what you send waits on the phone. `tasks.md` does not repeat a task's answer.
 - `simulator.md` requires two copies after 5 s and a recovery after 3 s. The known issues allow 11 s and 20 s.
-- `deployment.md` says that devices which were enrolled after a backup keep working, and that a disarmed drone hands over. Each has an exception among the known issues.
+- `deployment.md` says that devices which were enrolled after a backup keep working. That has an exception among the known issues.

@@ -116,7 +116,7 @@ func (p *process) startAutopilot() error {
 		fix := navigator.GetFix()
 		latitude, longitude := p.scenario.Origin.Unproject(fix.Position)
 		p.failOnError(errors.Join(
-			node.WriteMessageAll(&common.MessageHeartbeat{Type: common.MAV_TYPE_QUADROTOR, Autopilot: common.MAV_AUTOPILOT_ARDUPILOTMEGA}),
+			node.WriteMessageAll(&common.MessageHeartbeat{Type: common.MAV_TYPE_QUADROTOR, Autopilot: common.MAV_AUTOPILOT_ARDUPILOTMEGA, BaseMode: common.MAV_MODE_FLAG_SAFETY_ARMED}),
 			node.WriteMessageAll(&common.MessageGlobalPositionInt{
 				Lat: int32(latitude * 1e7), Lon: int32(longitude * 1e7), Vx: int16(fix.Velocity.Y * 100), Vy: int16(fix.Velocity.X * 100),
 			})))

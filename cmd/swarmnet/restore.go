@@ -1,12 +1,12 @@
 package main
 
 import (
-	"encoding/json"
 	"fmt"
 	"os"
 
 	"github.com/spf13/cobra"
 
+	"github.com/vuhara/swarmnet/internal/base/safejson"
 	"github.com/vuhara/swarmnet/internal/field"
 	"github.com/vuhara/swarmnet/internal/ui/cli"
 )
@@ -33,7 +33,7 @@ At its next start the node unpairs its phones. A job that was open in the backup
 		}
 		cli.WarnOfLostRecords(command, result.Summary)
 		if *isJSON {
-			return json.NewEncoder(command.OutOrStdout()).Encode(result)
+			return safejson.WriteLine(command.OutOrStdout(), result)
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), "Restored %s to %s. Start the node, and pair each of its phones again with --same-person.\n"+
 			"Only that device can use all of it. A handheld that replaces it takes only the incidents, sectors and tasks, and gets a new token.\n",

@@ -15,6 +15,7 @@ func (p *process) startAutopilot(config AutopilotConfig, missionDirectory string
 	}
 	vehicle := autopilot.NewVehicle(p.loop.Clock(), autopilot.Config{
 		Origin: p.keyring.GetRoster().Origin, SystemID: byte(config.SystemID), ComponentID: byte(config.ComponentID), LowBatteryPercent: config.LowBatteryPercent,
+		IsGroundTest: config.IsGroundTest,
 	})
 	if config.PlanFile != "" {
 		plan, err := flight.ReadPlan(config.PlanFile)

@@ -127,6 +127,8 @@ type DroneConfig struct {
 type AutopilotConfig struct {
 	Endpoint          string `yaml:"endpoint"`
 	LowBatteryPercent int    `yaml:"low_battery_percent"`
+	// IsGroundTest lets a drone work before its first arming.
+	IsGroundTest bool `yaml:"ground_test"`
 	// SystemID is needed where the autopilots of other vehicles are heard too.
 	SystemID       int    `yaml:"system_id"`
 	ComponentID    int    `yaml:"component_id"`

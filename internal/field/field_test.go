@@ -74,7 +74,7 @@ func startAutopilot(t *testing.T, address string, telemetry ...message.Message) 
 			select {
 			case <-node.Events():
 			case <-ticker.C:
-				_ = node.WriteMessageAll(&common.MessageHeartbeat{Type: common.MAV_TYPE_QUADROTOR, Autopilot: common.MAV_AUTOPILOT_ARDUPILOTMEGA, CustomMode: mode.Load()})
+				_ = node.WriteMessageAll(&common.MessageHeartbeat{Type: common.MAV_TYPE_QUADROTOR, Autopilot: common.MAV_AUTOPILOT_ARDUPILOTMEGA, CustomMode: mode.Load(), BaseMode: common.MAV_MODE_FLAG_SAFETY_ARMED})
 				for _, sent := range telemetry {
 					_ = node.WriteMessageAll(sent)
 				}

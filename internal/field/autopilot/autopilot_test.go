@@ -55,7 +55,7 @@ func (f *fixture) startMission(items []*common.MessageMissionItemInt) {
 }
 
 func makeCopterHeartbeat(mode uint32) *common.MessageHeartbeat {
-	return &common.MessageHeartbeat{Type: common.MAV_TYPE_QUADROTOR, Autopilot: common.MAV_AUTOPILOT_ARDUPILOTMEGA, CustomMode: mode}
+	return &common.MessageHeartbeat{Type: common.MAV_TYPE_QUADROTOR, Autopilot: common.MAV_AUTOPILOT_ARDUPILOTMEGA, CustomMode: mode, BaseMode: common.MAV_MODE_FLAG_SAFETY_ARMED}
 }
 
 func encodePoint(point geo.Point) (latitude, longitude int32) {

@@ -84,17 +84,6 @@ func TestPayloadIsNotTakenForTheAutopilot(t *testing.T) {
 	}
 }
 
-func TestDisarmingStartsAHandOverUntilTheNextArming(t *testing.T) {
-	f, armed := newFixture(testOrigin), makeCopterHeartbeat(5)
-	armed.BaseMode = common.MAV_MODE_FLAG_SAFETY_ARMED
-	var reasons []string
-	for _, heartbeat := range []*common.MessageHeartbeat{makeCopterHeartbeat(5), armed, makeCopterHeartbeat(5), makeCopterHeartbeat(0), armed} {
-		f.receiveMessages(heartbeat)
-		reasons = append(reasons, f.GetHandOverReason())
-	}
-	require.Equal(t, []string{"", "", "landed and disarmed", "landed and disarmed", ""}, reasons)
-}
-
 func TestReturnItemOfTheFiledPlanStartsAHandOver(t *testing.T) {
 	f := newFixture(testOrigin)
 	f.SetFiledPlan(&flight.Plan{Items: []flight.Item{{Command: common.MAV_CMD_NAV_WAYPOINT}, {Command: common.MAV_CMD_NAV_RETURN_TO_LAUNCH}}})
@@ -187,5 +176,20 @@ func TestSilentGimbalSourceIsIgnoredOnlyIfItWasARelayOfTheOther(t *testing.T) {
 			require.Equal(t, c.hasDirection, f.GetPose().Gimbal != nil, name)
 			require.Equal(t, c.hasDirection, f.GetFault() == "", name)
 		}
+	}
+}
+
+func TestDisarmingStartsAHandOverUntilTheNextArming(t *testing.T) {
+	armed, disarmed, stabilized := makeCopterHeartbeat(5), makeCopterHeartbeat(5), makeCopterHeartbeat(0)
+	disarmed.BaseMode, stabilized.BaseMode = 0, 0
+	for isGroundTest, firstReason := range map[bool]string{false: "not yet armed", true: ""} {
+		f := newFixture(testOrigin)
+		f.config.IsGroundTest = isGroundTest
+		reasons := []string{f.GetHandOverReason()}
+		for _, heartbeat := range []*common.MessageHeartbeat{disarmed, armed, disarmed, stabilized, armed} {
+			f.receiveMessages(heartbeat)
+			reasons = append(reasons, f.GetHandOverReason())
+		}
+		require.Equal(t, []string{"", firstReason, "", "landed and disarmed", "landed and disarmed", ""}, reasons)
 	}
 }

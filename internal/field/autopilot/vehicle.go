@@ -34,6 +34,8 @@ type Config struct {
 	ComponentID byte
 	// LowBatteryPercent is the charge at or below which the battery is low.
 	LowBatteryPercent int
+	// IsGroundTest keeps a vehicle that has not been armed from handing over.
+	IsGroundTest bool
 }
 
 // Vehicle is the state of the drone's own autopilot. It implements geo.Navigator. It performs no I/O,
@@ -202,6 +204,8 @@ func (v *Vehicle) GetHandOverReason() string {
 		return "return or landing item of the mission"
 	case v.hasLanded:
 		return "landed and disarmed"
+	case v.systemID != 0 && !v.isArmed && !v.config.IsGroundTest:
+		return "not yet armed"
 	}
 	return ""
 }

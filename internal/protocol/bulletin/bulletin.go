@@ -143,6 +143,9 @@ func computeID(signed []byte) uint64 {
 func (r *Replicator) Tick() {
 	now := r.config.Environment.Clock.Now()
 	r.checkGroupKey(now)
+	if self := r.config.Environment.Self.ID; self.IsDrone() && r.config.Keyring.IsRevoked(self) { // a handheld's message endpoint reports its own
+		r.config.Environment.SetFault("revoked", "the mission has revoked this drone")
+	}
 	if r.addNewEntries(); len(r.byItem) == 0 {
 		return
 	}

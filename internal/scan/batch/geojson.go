@@ -1,13 +1,13 @@
 package batch
 
 import (
-	"encoding/json"
 	"io"
 	"maps"
 	"os"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/vuhara/swarmnet/internal/base/safejson"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/compute/thermal"
 )
@@ -50,7 +50,7 @@ func canOverwrite(file *os.File) bool {
 func (w *geoJSONWriter) WriteRow(row Row) error {
 	var text []byte
 	for _, current := range row.listFeatures() {
-		encoded, err := json.Marshal(current)
+		encoded, err := safejson.Marshal(current)
 		if err != nil {
 			return err
 		}

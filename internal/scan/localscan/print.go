@@ -1,12 +1,12 @@
 package localscan
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"strings"
 
+	"github.com/vuhara/swarmnet/internal/base/safejson"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/compute/video"
 	"github.com/vuhara/swarmnet/internal/scan/batch"
@@ -48,7 +48,7 @@ func newPrinter(output io.Writer, format string) (printer, error) {
 		}
 	case FormatJSON:
 		p.print = func(o outcome) error {
-			return json.NewEncoder(output).Encode(fileReport{o.File, o.Result, o.coverage, append(o.annotatedFiles, "")[0], o.Error, o.SkipReason})
+			return safejson.WriteLine(output, fileReport{o.File, o.Result, o.coverage, append(o.annotatedFiles, "")[0], o.Error, o.SkipReason})
 		}
 	case batch.FormatCSV, batch.FormatGeoJSON:
 		table, err := batch.NewWriter(output, format)

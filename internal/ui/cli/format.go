@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"encoding/json"
 	"fmt"
 	"io"
 	"slices"
@@ -10,6 +9,7 @@ import (
 	"unicode"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/base/safejson"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/mission/fold"
 )
@@ -19,7 +19,7 @@ const timeLayout = "Jan _2 15:04:05"
 // printResult writes value as one line of JSON under --json, and otherwise the text that format returns.
 func printResult[T any](o *commonOptions, writer io.Writer, value T, format func(T) string) error {
 	if o.isJSON {
-		return json.NewEncoder(writer).Encode(value)
+		return safejson.WriteLine(writer, value)
 	}
 	_, err := io.WriteString(writer, format(value))
 	return err

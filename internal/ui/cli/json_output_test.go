@@ -5,12 +5,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/live/inprocess"
 )
 
-func TestKnownIssueJSONOutputHasControlCharacters(t *testing.T) {
-	knownissue.Expect(t, "encoding/json escapes only the C0 control characters")
+func TestJSONOutputHasNoControlCharacters(t *testing.T) {
 	startSwarm(t)
 	runCommand(t, 0, "send", "--until=delivered", inprocess.Alpha2, "text\u009b2J")
 	output := runCommand(t, 0, "inbox", "--as=h1", "--json")
