@@ -38,7 +38,7 @@ type Response struct {
 	// The closure of a batch names those of many incidents.
 	MessageIDs []string `json:"message_ids"`
 	// Sequence exceeds that of every response to the incident that the command post had when it acted.
-	// A change of the assignee raises it to a multiple of 65,536.
+	// A change of the assignee raises it to a multiple of 65,536, and the confirmation of a person to one of 256.
 	Sequence uint32         `json:"sequence,omitempty"`
 	Status   ResponseStatus `json:"status"`
 	Assignee string         `json:"assignee,omitempty"` // a callsign or a team name

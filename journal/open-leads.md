@@ -9,7 +9,6 @@ The "Open" part of each file in [bugs/](bugs) has what that fix left. Paths are 
 
 | Bug | Cause | Proposal |
 |---|---|---|
-| A new post reopens a finding of formats 1 to 4 that has several senders | `replica.getTrust` accepts a rescuer's attestation only if the action names its own roots alone | Store one attestation for each sender |
 
 **From independent tests of the clients and connectors**
 

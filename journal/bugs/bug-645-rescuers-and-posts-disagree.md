@@ -5,12 +5,12 @@ Independent tests of the mission log and of upgrades found these, and the random
 | How it showed | Cause | Fix |
 |---|---|---|
 | A team showed an assigned finding as `new`, or a closed one as open | A root without an action took its status from other roots, which differ by team | A post sends an *extension*: an action with the deciding one's clock and ID that names those roots. The fold replaces it with the original, so histories, tasks and alarms see one action |
-| A cut-off post's acknowledgement and answer undid an assignment | Each action repeats the assignee, so two beat one | A change of the assignee takes the next multiple of 65,536 as its clock |
+| A cut-off post's acknowledgement and answer undid an assignment | Each action repeats the assignee, so two beat one | A change of the assignee takes the next multiple of 65,536 as its clock. The verdict `person`, which was lost in the same way, takes the next multiple of 256 |
 | A former assignee got no "Stop" | The cut-off post had repeated it for a further mayday | `fold.findOverrulingAction` applies the change to that mayday too |
 | An assignee missed a withdrawal | It merged the withdrawn sighting with one that the post kept apart | A sighting with an ending update merges with no other, and that update goes to all of its readers |
 | A full log lacked its team's assigned finding | It was only in a bulk set | An assigned root is always in a set that is not bulk |
 | An assignee had another position than the posts | A closure that also named a private mayday joined a closed mayday to an open one | `fold.separateClosed` |
-| A post that was replaced during an upgrade reopened incidents | Only a post could attest an imported action | A rescuer attests a revoked post's actions on its own roots |
+| A post that was replaced during an upgrade reopened incidents | Only a post could attest an imported action | A rescuer attests a revoked post's actions on its own roots, as an extension if they name others too |
 
 ## Options
 
@@ -33,7 +33,7 @@ Its first 150 histories found two gaps of the fix: a root kept the status `new` 
 
 ## Open
 
-- A lost post's imported action on a finding with several senders is not attested.
 - The oracle accepts any status on a rescuer while the posts show the incident as `new`, because the further root may be one that the rescuer may not read.
 - Two findings that were assigned separately still keep both assignees until the next action.
-- Of two concurrent actions, the one with the verdict `person` can lose.
+- The verdict `person` is lost if a cut-off post assigns that finding at the same time. It then reads as assigned without a verdict.
+- Untried lead: a handheld that catches up can list a closed mayday as open for a moment, because it compares eight sets at once.

@@ -17,9 +17,8 @@ The report reads the record of every finding, where it read only the likely ones
 
 ## Tests
 
-`console/report_test.go`. In the random histories, `checkShiftLog` compares the log with the operations' own record.
+`console/report_test.go`. In the random histories, `checkShiftLog` and `checkExports` compare the log and both exports with what was sent.
 
 ## Open
 
 - The listing of incidents still gives a marker the status `new`; its tasks have their own listing.
-- No random history compares the exports.

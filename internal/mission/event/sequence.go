@@ -3,14 +3,19 @@ package event
 import "math"
 
 // Invariant: an action that keeps the assignee never replaces a concurrent one that changes it. A change of the assignee
-// therefore takes the next multiple of assignmentStride as its Clock, and any other action the next integer.
+// therefore takes the next multiple of assignmentStride as its Clock, and most other actions the next integer.
 // Every release orders actions by Clock alone, so all agree.
-const assignmentStride = 1 << 16
+// The confirmation of a person likewise takes the next multiple of confirmationStride, so that no answer undoes it.
+const assignmentStride, confirmationStride = 1 << 16, 1 << 8
 
 // GetNextSequence returns the client.Response.Sequence of an action whose author knows none above last.
-func GetNextSequence(last uint32, changesAssignee bool) uint32 {
-	if changesAssignee && last <= math.MaxUint32-2*assignmentStride {
+func GetNextSequence(last uint32, changesAssignee, confirmsPerson bool) uint32 {
+	switch {
+	case last > math.MaxUint32-2*assignmentStride:
+	case changesAssignee:
 		return (last/assignmentStride + 1) * assignmentStride
+	case confirmsPerson:
+		return (last/confirmationStride + 1) * confirmationStride
 	}
 	return last + 1
 }

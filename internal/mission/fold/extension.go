@@ -3,6 +3,7 @@ package fold
 import (
 	"slices"
 
+	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/mission/event"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 )
@@ -13,13 +14,21 @@ import (
 // addExtensions lists the action of each extension under the roots that the extension names. An action that this handheld
 // lacks is represented by the header of its first extension.
 func (f *folder) addExtensions(extensions []*event.Record) {
-	substitutes := map[message.ID]*event.Record{}
+	type substituteKey struct { // a rescuer's attestation must not speak for the roots of another
+		actionID message.ID
+		clock    uint64
+		status   client.ResponseStatus
+		verdict  client.Verdict
+		assignee string
+	}
+	substitutes := map[substituteKey]*event.Record{}
 	for _, extension := range extensions {
 		action := f.byID[extension.ActionID]
 		if action == nil || action.Kind != event.KindAction {
-			if action = substitutes[extension.ActionID]; action == nil {
+			key := substituteKey{extension.ActionID, extension.Clock, extension.Status, extension.Verdict, extension.AssigneeAddress}
+			if action = substitutes[key]; action == nil {
 				action = &event.Record{Event: extension.Event, ReceivedAt: extension.ReceivedAt, Cursor: extension.Cursor}
-				action.ID, action.ActionID, substitutes[extension.ActionID] = extension.ActionID, message.ID{}, action
+				action.ID, action.ActionID, substitutes[key] = extension.ActionID, message.ID{}, action
 			}
 		}
 		for _, named := range extension.Names {

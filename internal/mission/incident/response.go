@@ -212,11 +212,12 @@ func buildResponse(contacts *roster.Roster, record *fold.Incident, request Respo
 	} else if response.Status == client.ResponseAcknowledged && response.Assignee != "" {
 		response.Status = client.ResponseAssigned
 	}
-	response.Sequence = event.GetNextSequence(getLastSequence(record), response.AssigneeAddress != record.AssigneeAddress)
 	response.Verdict = *cmp.Or(request.Verdict, &record.Verdict)
 	if response.Verdict == client.VerdictNotPerson && response.Status != client.ResponseClosed {
 		response.Verdict = ""
 	}
+	confirmsPerson := response.Verdict == client.VerdictPerson && record.Verdict != client.VerdictPerson && response.Status != client.ResponseClosed
+	response.Sequence = event.GetNextSequence(getLastSequence(record), response.AssigneeAddress != record.AssigneeAddress, confirmsPerson)
 	return response, request.checkIncident(record)
 }
 

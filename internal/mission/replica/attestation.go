@@ -41,11 +41,46 @@ func (r *Replica) getTrust(e *event.Event) int {
 func (r *Replica) isTrusted(e *event.Event) bool { return r.getTrust(e) > untrusted }
 
 func concernsOnlyWitness(e *event.Event) bool {
-	return e.Kind == event.KindAction && e.Witness != 0 && !e.IsExtension() && !slices.ContainsFunc(e.ListSubjects(), func(id message.ID) bool { return id.Sender.ID != e.Witness })
+	return e.Kind == event.KindAction && e.Witness != 0 && (!e.IsExtension() || e.ActionID.Sender.ID == e.GetAuthor()) &&
+		!slices.ContainsFunc(e.ListSubjects(), func(id message.ID) bool { return id.Sender.ID != e.Witness })
+}
+
+// listOwnNames returns the roots of the imported action that this handheld has sent.
+func (r *Replica) listOwnNames(action *event.Event) []message.ID {
+	return slices.DeleteFunc(slices.Clone(action.Names), func(id message.ID) bool { return id.Sender.ID != r.self })
+}
+
+// deriveEventID returns the same ID of an event of author for the same purpose and source.
+func deriveEventID(author mesh.NodeID, purpose string, source message.ID) message.ID {
+	digest := sha256.Sum256(event.AppendID(wire.Buffer(purpose), source))
+	return message.ID{Sender: mesh.Peer{ID: author, Incarnation: mesh.Incarnation(binary.BigEndian.Uint64(digest[:]))}, Sequence: 1}
+}
+
+// offerAttestedAction attests an action that also names the roots of others as an extension to this handheld's own.
+func (t *transaction) offerAttestedAction(action *storedEvent) {
+	r := t.replica
+	if r.isTrusted(&action.Event) {
+		t.indexEvent(action)
+		return
+	}
+	part := action.Event
+	part.ID, part.ActionID, part.PositionID = deriveEventID(part.GetAuthor(), "attested by "+r.self.String(), part.ID), part.ID, message.ID{}
+	part.Names, part.Traits = r.listOwnNames(&part), part.Traits&^event.Batch
+	record := event.Sign(part, nil, r.config.Signer)
+	record.ReceivedAt = action.ReceivedAt
+	t.addEvent(&input{record: record, isImported: true})
 }
 
 // getAttestedLink names the list of the actions of post that become trusted with its revocation.
 func getAttestedLink(post mesh.NodeID) string { return "attested/" + post.String() }
+
+// listAttestedAction takes each indexed event, and lists it if its revoked author may need this handheld as a witness.
+func (t *transaction) listAttestedAction(action *storedEvent) {
+	r := t.replica
+	if action.Witness == r.self && action.Kind == event.KindAction && !r.isTrusted(&action.Event) && len(r.listOwnNames(&action.Event)) > 0 {
+		t.hasAttestation = t.addLink(getAttestedLink(action.GetAuthor()), &action.Event) || t.hasAttestation
+	}
+}
 
 // offerAttestedActions runs once in each idleInterval, and acts once for each revoked post.
 func (r *Replica) offerAttestedActions() {
@@ -55,7 +90,7 @@ func (r *Replica) offerAttestedActions() {
 			r.offeredPosts = append(r.offeredPosts, id)
 			r.enqueue(input{apply: func(t *transaction) {
 				for _, action := range t.listLinked(getAttestedLink(id)) {
-					t.indexEvent(action)
+					t.offerAttestedAction(action)
 				}
 			}, isIndependent: true})
 		}
@@ -80,9 +115,8 @@ func (r *Replica) backUpImport(step *input, t *transaction) {
 	if isShared || !slices.Contains(own.Scopes, event.NewPersonScope(own.GetAuthor(), own.Phone)) { // the content of a deleted marker stays here
 		return
 	}
-	digest := sha256.Sum256(event.AppendID(wire.Buffer(kindBackup), own.ID))
 	header := event.Event{
-		ID:   message.ID{Sender: mesh.Peer{ID: r.self, Incarnation: mesh.Incarnation(binary.BigEndian.Uint64(digest[:]))}, Sequence: 1},
+		ID:   deriveEventID(r.self, string(kindBackup), own.ID),
 		Kind: kindBackup, Traits: event.Bulk, SentAt: own.SentAt, Scopes: event.NormalizeScopes([]event.Scope{event.NewHandheldScope(r.self), event.NewHandheldScope(own.GetAuthor())}),
 	}
 	body := event.AppendRecord(nil, event.Sign(own, stored.GetShownBody(), r.config.Signer), true)

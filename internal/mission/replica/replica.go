@@ -281,6 +281,9 @@ func (r *Replica) reportChange(change Change) {
 
 func (r *Replica) commit(t *transaction) {
 	r.lastCursor = t.lastCursor
+	if t.hasAttestation { // its post may already be revoked
+		r.offeredPosts = nil
+	}
 	r.forgetHeaders(t)
 	t.putLinks()
 	r.commitRetention(t)

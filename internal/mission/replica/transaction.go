@@ -124,6 +124,7 @@ type transaction struct {
 	addedBytes        int64 // to retention.sizeBytes
 	deferredCount     uint64
 	needsConfirmation bool // see retention
+	hasAttestation    bool // see listAttestedAction
 	needsRepair       bool // it has deleted a tombstone
 }
 
@@ -323,9 +324,7 @@ func (t *transaction) indexEvent(stored *storedEvent) (isChanged bool) {
 	if stored.PositionID != (message.ID{}) {
 		isChanged = t.addLink(getPositionLink(stored.PositionID), &stored.Event) || isChanged
 	}
-	if stored.Witness == t.replica.self && concernsOnlyWitness(&stored.Event) && !t.replica.isTrusted(&stored.Event) {
-		t.addLink(getAttestedLink(stored.GetAuthor()), &stored.Event)
-	}
+	t.listAttestedAction(stored)
 	own := newAudience(&stored.Event, stored.Scopes)
 	if stored.Body != nil {
 		t.addItem(stored, own)

@@ -1,11 +1,16 @@
 package console
 
 import (
+	"encoding/csv"
+	"encoding/json"
 	"fmt"
 	"html"
+	"maps"
+	"net/http"
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -131,6 +136,51 @@ func (o *oracle) checkShiftLog() {
 			require.Positive(o.t, countRows(action.SentAt.Format(reportTimeLayout), func(row []string) bool {
 				return row[1] == o.getContact(action.GetAuthor()).Callsign && strings.HasPrefix(row[3], fmt.Sprint(action.Status))
 			}), "rows of the action %s in %q", action.ID, rows)
+		}
+	}
+}
+
+// checkExports requires that both exports give a marker the assignees of its surviving, unreleased tasks, and a cancelled
+// mayday the sending time of a cancellation.
+func (o *oracle) checkExports() {
+	post := o.pickNode(true)
+	held, assignees, isReleased := o.held[post.self], map[string][]string{}, map[string]bool{}
+	steps := map[string]fold.TaskChange{}
+	for id, record := range held {
+		var step fold.TaskChange
+		if record.Kind == event.KindTask && json.Unmarshal(record.Body, &step) == nil {
+			steps[id.String()], isReleased[step.TaskID] = step, isReleased[step.TaskID] || step.State == fold.TaskReleased
+		}
+	}
+	for id, step := range steps {
+		if step.State == fold.TaskAssigned && !isReleased[id] {
+			assignees[fold.MarkerPrefix+step.Marker.UID] = append(assignees[fold.MarkerPrefix+step.Marker.UID], step.Assignee)
+		}
+	}
+	for _, kind := range []string{fold.KindMarker, fold.KindSector, fold.KindMayday} {
+		var collection struct {
+			Features []struct{ Properties map[string]any }
+		}
+		post.getJSON("incidents.geojson?kind="+kind, &collection)
+		rows, err := csv.NewReader(post.callEndpoint(http.MethodGet, "incidents.csv?kind="+kind, "").Body).ReadAll()
+		require.NoError(o.t, err)
+		require.Len(o.t, rows, len(collection.Features)+1)
+		for index, feature := range collection.Features {
+			getCell := func(column string) string {
+				cell, _ := feature.Properties[column].(string)
+				require.Equal(o.t, cell, rows[index+1][slices.Index(rows[0], column)], "column %s", column)
+				return cell
+			}
+			id, isActive := rows[index+1][0], getCell("state") == fold.StateActive
+			if kind == fold.KindMayday && !isActive {
+				require.True(o.t, slices.ContainsFunc(slices.Collect(maps.Values(held)), func(end *event.Record) bool {
+					return end.Cancels(&o.sent[event.ParseIDs(id)[0]].Event) && end.SentAt.Format(time.RFC3339) == getCell("ended_at")
+				}), "ended_at of %s", id)
+			} else if kind != fold.KindMayday && isActive {
+				names := slices.DeleteFunc(strings.Split(getCell("assignee"), ", "), func(name string) bool { return name == "" })
+				require.ElementsMatch(o.t, slices.Compact(slices.Sorted(slices.Values(assignees[id]))), names, id)
+				require.Equal(o.t, len(names) > 0, getCell("status") == "assigned", id)
+			}
 		}
 	}
 }

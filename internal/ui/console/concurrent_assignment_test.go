@@ -65,3 +65,15 @@ func TestFormerAssigneeIsReleasedDespiteAnotherPostsAnswers(t *testing.T) {
 		})
 	}
 }
+
+func TestAnotherPostsAnswersKeepTheConfirmationOfAPerson(t *testing.T) {
+	runMission(t, func(m *mission) {
+		id := m.sendImageReport(1)
+		require.Equal(m.t, http.StatusOK, m.nodes[0].sendResponse(incident.ResponseRequest{Incident: id, Status: client.ResponseAcknowledged, Verdict: new(client.VerdictPerson)}))
+		for _, text := range []string{"", "Look again"} {
+			require.Equal(m.t, http.StatusOK, m.nodes[firstPost].sendResponse(incident.ResponseRequest{Incident: id, Status: client.ResponseAcknowledged, Text: text}))
+		}
+		m.deliverAll()
+		require.Equal(m.t, client.VerdictPerson, m.nodes[firstPost].listIncidents("")[0].Verdict)
+	})
+}

@@ -691,6 +691,7 @@ func (h *history) check() {
 	o.checkMarkers()
 	o.checkStatusesAgree()
 	o.checkShiftLog()
+	o.checkExports()
 }
 
 func listAllIncidents(p *commandPost, phone string) []*fold.Incident {

@@ -64,22 +64,6 @@ func TestKnownIssueEvictedWithdrawalLeavesGroundSearched(t *testing.T) {
 	})
 }
 
-func TestKnownIssueLostPostsActionOnASharedFindingReachesNoReplacement(t *testing.T) {
-	knownissue.Expect(t, "a rescuer attests an action of formats 1 to 4 only if that names its own roots alone")
-	runMission(t, func(m *mission) {
-		id := m.sendImageReport(1)
-		m.sendImageReport(2)
-		m.respond(m.nodes[0], id, client.ResponseClosed, "")
-		m.deliverAll()
-		m.revoke(0)
-		m.revoke(firstPost)
-		m.restartFromThirdFormat(m.listNodes()...)
-		replacement := m.enrollEmptyPost("Replacement")
-		m.deliverAll()
-		require.Empty(m.t, summarizeIncidents(replacement.listIncidents("status=open")), "the closed finding is open on the new post")
-	})
-}
-
 func TestKnownIssueMarkerEditMissesAnUnknownReader(t *testing.T) {
 	knownissue.Expect(t, "an edit goes only to the readers of the edits that its author has")
 	runMission(t, func(m *mission) {

@@ -56,7 +56,7 @@ func BenchmarkRestart(b *testing.B) {
 func BenchmarkQueries(b *testing.B) {
 	p := newHandheld(b, 0, newRoster())
 	p.receiveGrid(100_000)
-	for _, path := range []string{"incidents?status=open&order=probability&group=batch&limit=50", "incidents?q=dji_777&limit=50", "clusters?status=open&cell_m=500", "map"} {
+	for _, path := range []string{"incidents?status=open&order=probability&group=batch&limit=50", "incidents?q=dji_777&limit=50", "clusters?status=open&cell_m=500", "map", "report.html"} {
 		b.Run(path, func(b *testing.B) {
 			for b.Loop() {
 				require.Equal(b, http.StatusOK, p.callEndpoint(http.MethodGet, path, "").Code)

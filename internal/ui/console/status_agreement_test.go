@@ -146,3 +146,18 @@ func TestRescuerCannotAttestAnActionOnAnotherHandheldsMayday(t *testing.T) {
 		require.Len(m.t, m.nodes[0].listIncidents("status=open"), 1)
 	})
 }
+
+func TestReplacementGetsALostPostsActionOnASharedFinding(t *testing.T) {
+	runMission(t, func(m *mission) {
+		id := m.sendImageReport(1)
+		m.sendImageReport(2)
+		m.respond(m.nodes[0], id, client.ResponseClosed, "")
+		m.deliverAll()
+		m.revoke(0)
+		m.revoke(firstPost)
+		m.restartFromThirdFormat(m.listNodes()...)
+		replacement := m.enrollEmptyPost("Replacement")
+		m.deliverAll()
+		require.Empty(m.t, summarizeIncidents(replacement.listIncidents("status=open")), "the closed finding is open on the new post")
+	})
+}
