@@ -40,6 +40,11 @@ func (f *folder) addExtensions(extensions []*event.Record) {
 	}
 }
 
+// namesRoot reports whether action itself names root or a copy of it.
+func (f *folder) namesRoot(action, root *event.Record) bool {
+	return slices.Contains(action.Names, root.ID) || slices.ContainsFunc(f.copies[root.ID], func(copied *event.Record) bool { return slices.Contains(action.Names, copied.ID) })
+}
+
 func isAssignment(action *event.Record) bool {
 	return action != nil && action.Assignee != "" && !isClosure(action)
 }

@@ -26,6 +26,8 @@ type member struct {
 	// linkID is the action that has taken it as a part of one finding, or zero.
 	linkID          message.ID
 	assigneeAddress string
+	// isExtended is set if only an extension applies winner to it.
+	isExtended bool
 	// isEnded is set if a command post has told its assignee that the finding is withdrawn.
 	isEnded bool
 }
@@ -118,6 +120,7 @@ func (f *folder) newMember(root *event.Record) *member {
 	if link := cmp.Or(m.winner, getLast(f.decisions[root.ID])); link != nil && !link.Has(event.Batch) {
 		m.linkID, m.assigneeAddress = cmp.Or(link.ActionID, link.ID), link.AssigneeAddress
 	}
+	m.isExtended = m.winner != nil && !f.namesRoot(m.winner, root)
 	m.isEnded = m.withdrawal != nil && m.winner != nil && slices.ContainsFunc(f.decisions[root.ID], func(update *event.Record) bool {
 		return update.Has(event.End) && update.ActionID == m.winner.ID
 	})

@@ -8,7 +8,6 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/mission/event"
-	"github.com/vuhara/swarmnet/internal/protocol/message"
 )
 
 // Invariant: a HistoryEntry has the author, time and text of one event, so no later event changes it.
@@ -96,8 +95,7 @@ func (h History) ListEntries(record *Incident) (entries []HistoryEntry) {
 		}
 		for _, follower := range append(slices.Clip(f.decisions[root.ID]), end) {
 			// An extension adds a root that the operator has not seen, and stands in for an action that has not arrived.
-			isAction := follower != nil && follower.Kind == event.KindAction && f.byID[follower.ID] == follower &&
-				slices.ContainsFunc(follower.Names, func(id message.ID) bool { return f.getOriginalID(id) == root.ID })
+			isAction := follower != nil && follower.Kind == event.KindAction && f.byID[follower.ID] == follower && f.namesRoot(follower, root)
 			if isAction || follower != nil && follower == end {
 				if subjects[follower] == nil {
 					followers = append(followers, follower)

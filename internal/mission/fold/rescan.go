@@ -9,13 +9,13 @@ func deferRescans(members []*member) (ordered []*member) {
 	firstClosed := map[image]int{} // the index in members
 	for index, m := range members {
 		key := image{m.sighting.ImageDigest, m.audience}
-		if _, isKnown := firstClosed[key]; !isKnown && key.digest != "" && isClosure(m.winner) && m.withdrawal == nil {
+		if _, isKnown := firstClosed[key]; !isKnown && key.digest != "" && isClosure(m.winner) && !m.isExtended && m.withdrawal == nil {
 			firstClosed[key] = index
 		}
 	}
 	deferred := map[int][]*member{}
 	for index, m := range members {
-		if closedIndex := firstClosed[image{m.sighting.ImageDigest, m.audience}]; index < closedIndex && m.winner == nil && m.linkID == (message.ID{}) {
+		if closedIndex := firstClosed[image{m.sighting.ImageDigest, m.audience}]; index < closedIndex && (m.isExtended || m.winner == nil && m.linkID == (message.ID{})) {
 			deferred[closedIndex] = append(deferred[closedIndex], m)
 		} else {
 			ordered = append(append(ordered, m), deferred[index]...)

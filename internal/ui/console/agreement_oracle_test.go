@@ -45,14 +45,20 @@ func (h *history) sendUnaddressedEdit(sender *commandPost, marker client.Marker)
 	sent.addresses = slices.Compact(slices.Sorted(slices.Values(slices.Concat(sent.addresses, addresses, []string{"Ana@" + sender.self.String()}))))
 }
 
-// checkMarkers requires that a marker whose highest edit is a deletion without addresses is open on no handheld that has
-// an edit from a sender or a holder of that deletion.
+// isReplacedDeletion reports whether a later deletion of the same marker and for the same scopes stands for deletion.
+func (o *oracle) isReplacedDeletion(deletion *event.Record) bool {
+	return deletion.Kind == event.KindMarker && slices.ContainsFunc(slices.Collect(maps.Values(o.surviving)), func(later *event.Record) bool {
+		return later.GetTopic() == deletion.GetTopic() && later.Traits == deletion.Traits && slices.Equal(later.Scopes, deletion.Scopes) && event.Compare(&later.Event, &deletion.Event) > 0
+	})
+}
+
+// checkMarkers requires that no handheld shows an edit that a later deletion without addresses ends, if any handheld has both.
 func (o *oracle) checkMarkers() {
 	for _, p := range o.listNodes() {
 		for _, record := range listAllIncidents(p, "") {
 			for _, sent := range o.roots {
 				deletion := o.surviving[sent.id]
-				if !record.IsMarker() || !record.IsOpen() || !sent.hasDefaultAudience || deletion == nil || !deletion.Has(event.End) || fold.MarkerPrefix+deletion.Key != record.ID {
+				if !record.IsMarker() || !record.IsOpen() || !sent.hasDefaultAudience || deletion == nil || !deletion.Has(event.End) || fold.MarkerPrefix+deletion.Key != record.ID || o.isReplacedDeletion(deletion) {
 					continue
 				}
 				for _, edit := range o.held[p.self] {

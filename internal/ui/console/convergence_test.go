@@ -632,7 +632,7 @@ func (o *oracle) listVisible(p *commandPost) map[message.ID]bool {
 				if o.isAnyMember(p.self, o.addresses[id], true) {
 					isEntitled = status.Kind != event.KindUpdate || status.Has(event.End) || !isShared
 				}
-				if isEntitled && concerns(status, record) && o.isServed(status, record) {
+				if isEntitled && concerns(status, record) && o.isServed(status, record) && !o.isReplacedDeletion(status) {
 					isVisible[status.ID] = true
 				}
 			}

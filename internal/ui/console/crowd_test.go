@@ -41,6 +41,7 @@ func TestSlowClockDoesNotReopenADismissedImage(t *testing.T) {
 		SentAt: testTime.Add(-time.Minute), ReceivedAt: testTime,
 	})
 	p.deleteInbox()
+	p.waitUntil("the post extends its closure", func() bool { return len(p.listSent()) == 2 })
 	incidents := p.listIncidents("")
 	require.Len(t, incidents, 1)
 	require.Equal(t, []any{id, client.ResponseClosed, 2}, []any{incidents[0].ID, incidents[0].Status, len(incidents[0].Sightings)})
