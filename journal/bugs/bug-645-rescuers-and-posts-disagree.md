@@ -23,8 +23,9 @@ Independent tests of the mission log and of upgrades found these, and the random
 
 ## Cost
 
-One message from a post for each change that adds unnamed roots to a handled incident, and one more set for an assigned finding. The sixth release lists an extension as a further action without an operator.
+One message from a post for each change that adds unnamed roots to a handled incident, and one more set for an assigned finding. The sixth release lists an extension as a further action without an operator, and names it in its answers, which count for the task.
 While it runs beside this one, their sets of ending updates and of assigned findings can differ, so comparisons offer those events again.
+`BenchmarkCancelledMaydays` took 0.45 to 0.59 s before and 0.47 to 0.54 s after, in three alternating runs on a loaded host.
 
 ## Tests
 

@@ -13,7 +13,7 @@ A tester who ran a two-day operation by the documents found these, and a test of
 
 ## Cost
 
-The report reads the record of every finding, where it read only the likely ones. A replaced post's first log has all earlier events, because they have just arrived.
+The report reads the record of every finding, where it read only the likely ones: 2.6 s for 100,000 doubtful findings (`BenchmarkQueries`, without the disk, on a loaded host; not timed before). A replaced post's first log has all earlier events, because they have just arrived.
 
 ## Tests
 

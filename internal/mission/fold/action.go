@@ -116,6 +116,12 @@ func (f *folder) applyActions(record *Incident, roots []*event.Record, isHandled
 		if record.Actions = append(record.Actions, f.newAction(action, namedIDs[action])); getLast(record.Actions).Text != "" {
 			record.setPartReaders(action.ID.String(), f.listAnswerReaders(action, roots))
 		}
+		if ids := f.listExtensionIDs(action, roots); ids != nil {
+			if record.ExtensionIDs == nil {
+				record.ExtensionIDs = map[string][]string{}
+			}
+			record.ExtensionIDs[action.ID.String()] = ids
+		}
 	}
 	body := decodeBody[client.Response](deciding)
 	record.AssignedPosition = getValidPosition(cmp.Or(body.SenderPosition, body.Position))

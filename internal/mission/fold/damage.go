@@ -161,7 +161,7 @@ func (f *folder) updateDamaged(record *Incident) {
 	}
 	record.Status, record.Actions, record.Verdict, record.Assignee, record.AssigneeAddress = client.ResponseNew, nil, "", "", ""
 	record.Briefing, record.AssignedPosition, record.IsGranted, record.NoticeDigests, record.TeamChangeCount = nil, nil, false, nil, 0
-	record.UngrantedIDs, record.UnnamedIDs = nil, nil
+	record.UngrantedIDs, record.UnnamedIDs, record.ExtensionIDs = nil, nil, nil
 	deciding := f.applyActions(record, roots, func(*event.Record) bool { return f.areMaydaysHandled(roots) })
 	if latest := f.findLatestPosition(record); record.IsOpen() && latest != nil && latest.Clock > record.LocatedClock {
 		record.SenderPosition, record.IsPositionReported = nil, false

@@ -33,11 +33,25 @@ func (f *folder) addExtensions(extensions []*event.Record) {
 		}
 		for _, named := range extension.Names {
 			id := f.getOriginalID(named)
+			f.extensions[id] = append(f.extensions[id], extension)
 			if index, isListed := slices.BinarySearchFunc(f.decisions[id], action, compareRecords); !isListed {
 				f.decisions[id] = slices.Insert(f.decisions[id], index, action)
 			}
 		}
 	}
+}
+
+// listExtensionIDs returns the extensions of the assignment action that name one of roots, in ascending order.
+func (f *folder) listExtensionIDs(action *event.Record, roots []*event.Record) (ids []string) {
+	for _, root := range roots {
+		for _, extension := range f.extensions[root.ID] {
+			if extension.ActionID == action.ID && action.Assignee != "" {
+				ids = append(ids, extension.ID.String())
+			}
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
 }
 
 // namesRoot reports whether action itself names root or a copy of it.

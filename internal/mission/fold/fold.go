@@ -36,10 +36,11 @@ func (v Viewpoint) IsOwn(id mesh.NodeID) bool {
 // folder indexes the events of one call of Fold. Its lists are in the order of event.Compare.
 type folder struct {
 	Viewpoint
-	byID      map[message.ID]*event.Record
-	byTopic   map[string][]*event.Record
-	decisions map[message.ID][]*event.Record // by the roots that they name
-	copies    map[message.ID][]*event.Record // of sightings, by the original
+	byID       map[message.ID]*event.Record
+	byTopic    map[string][]*event.Record
+	decisions  map[message.ID][]*event.Record // by the roots that they name
+	copies     map[message.ID][]*event.Record // of sightings, by the original
+	extensions map[message.ID][]*event.Record // by the roots that they name
 	// overrulings caches the results of findOverrulingAction.
 	overrulings map[*event.Record]*event.Record
 }
@@ -91,6 +92,7 @@ func newFolder(view Viewpoint, sorted []*event.Record) *folder {
 	f := &folder{
 		Viewpoint: view, byID: make(map[message.ID]*event.Record, len(sorted)), byTopic: map[string][]*event.Record{},
 		decisions: map[message.ID][]*event.Record{}, copies: map[message.ID][]*event.Record{}, overrulings: map[*event.Record]*event.Record{},
+		extensions: map[message.ID][]*event.Record{},
 	}
 	for _, record := range sorted {
 		f.byID[record.ID] = record

@@ -27,6 +27,8 @@ type HistoryEntry struct {
 	Subject            string
 	Change             string  // empty for an action
 	Action             *Action // without MessageIDs
+	// TaskIDs lists the IDs that an answer to Action may name.
+	TaskIDs []string
 }
 
 // History lists the events of incidents.
@@ -109,7 +111,7 @@ func (h History) ListEntries(record *Incident) (entries []HistoryEntry) {
 		change := map[event.Kind]string{event.KindCancellation: StateCancelled, event.KindWithdrawal: StateWithdrawn}[follower.Kind]
 		entry := f.newHistoryEntry(follower, f.describeRoots(record, subjects[follower]), change)
 		if follower.Kind == event.KindAction {
-			entry.Action = new(f.newAction(follower, nil))
+			entry.Action, entry.TaskIDs = new(f.newAction(follower, nil)), append(f.listExtensionIDs(follower, roots), follower.ID.String())
 			if entry.Operator = entry.Action.Operator; !HasReader(f.listAnswerReaders(follower, roots), "") {
 				entry.Action.Text = ""
 			}

@@ -131,6 +131,8 @@ type Detail struct {
 	UngrantedIDs []message.ID `json:"ungranted_ids,omitempty"`
 	// UnnamedIDs lists, on a command post, the roots whose other readers need an extension of the deciding action.
 	UnnamedIDs []message.ID `json:"unnamed_ids,omitempty"`
+	// ExtensionIDs holds the extensions of each assignment, by its ID. The sixth release names one in its answers to the task.
+	ExtensionIDs map[string][]string `json:"extension_ids,omitempty"`
 	// NoticeDigests holds those of the deciding action and its updates.
 	NoticeDigests []string `json:"notice_digests,omitempty"`
 	// TeamChangeCount is that of the deciding action.

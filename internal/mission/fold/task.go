@@ -204,7 +204,9 @@ func FoldIncidentTask(record *Incident, listSteps func(taskID string) []TaskStep
 	}
 	var steps []TaskStep
 	for _, action := range record.Actions[start:] {
-		task.ActionIDs, steps = append(task.ActionIDs, action.MessageID), append(steps, listSteps(action.MessageID)...)
+		for _, id := range append(slices.Clip(record.ExtensionIDs[action.MessageID]), action.MessageID) {
+			task.ActionIDs, steps = append(task.ActionIDs, id), append(steps, listSteps(id)...)
+		}
 		if action.Text != "" {
 			task.Text = strings.TrimPrefix(task.Text+"\n"+action.Text, "\n")
 		}

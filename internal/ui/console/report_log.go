@@ -57,8 +57,10 @@ func (r *shiftReport) addHistory(entries []fold.HistoryEntry) {
 		assignee := formatAssignee(action.Assignee, action.AssigneeAddress)
 		parts := slices.DeleteFunc([]string{string(action.Status), strings.ReplaceAll(string(action.Verdict), "_", " "), assignee, action.Text}, func(part string) bool { return part == "" })
 		r.addEntry(entry, strings.Join(parts, " · "))
-		for _, step := range r.log.ListTaskSteps(action.MessageID) {
-			r.steps = append(r.steps, loggedStep{step, entry.Subject, assignee})
+		for _, id := range entry.TaskIDs {
+			for _, step := range r.log.ListTaskSteps(id) {
+				r.steps = append(r.steps, loggedStep{step, entry.Subject, assignee})
+			}
 		}
 	}
 }

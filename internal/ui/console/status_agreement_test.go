@@ -1,13 +1,17 @@
 package console
 
 import (
+	"encoding/json"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/mission/event"
+	"github.com/vuhara/swarmnet/internal/mission/fold"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 )
 
@@ -159,5 +163,24 @@ func TestReplacementGetsALostPostsActionOnASharedFinding(t *testing.T) {
 		replacement := m.enrollEmptyPost("Replacement")
 		m.deliverAll()
 		require.Empty(m.t, summarizeIncidents(replacement.listIncidents("status=open")), "the closed finding is open on the new post")
+	})
+}
+
+// The sixth release takes an extension for the latest action of a task.
+func TestAnswerThatNamesAnExtensionCountsForItsTask(t *testing.T) {
+	runMission(t, func(m *mission) {
+		post := m.nodes[0]
+		m.respond(post, m.sendImageReport(1), client.ResponseAssigned, "h3")
+		m.sendImageReport(2)
+		index := slices.IndexFunc(post.listSent(), func(sent message.Status) bool { return event.ReadRecord(wire.NewReader(sent.Event)).IsExtension() })
+		body, err := json.Marshal(fold.TaskChange{TaskID: post.listSent()[index].ID.String(), State: fold.TaskOnScene, Sequence: 1})
+		require.NoError(m.t, err)
+		_, err = m.nodes[3].SendMessage(m.t.Context(), message.Request{
+			Content: message.Content{ContentType: event.ContentTypeTask, Body: body}, Recipients: []mesh.NodeID{post.self}, Groups: []string{client.AddressCommandPost},
+		})
+		require.NoError(m.t, err)
+		m.deliverAll()
+		require.Equal(m.t, fold.TaskOnScene, listTasks(post, nil)[0].State)
+		require.True(m.t, slices.ContainsFunc(post.listLogRows(), func(row []string) bool { return row[3] == "h3: on scene" }))
 	})
 }
