@@ -35,8 +35,6 @@ A team's handhelds already had their ground events, but only a command post drew
 have grown without bound, and an upgraded store would have lacked it. A rescuer therefore draws from the events themselves, and reads them only once a page has asked.
 Sending all ground to everybody was not tried: it would multiply the largest stream of events by the number of handhelds.
 
-One case remains. If a handheld evicts the withdrawal of a scan and gets that scan only later, it shows the ground as searched after its next start. The command post does not.
-
 ## The map delayed maydays under a flood of findings
 
 `console-load.js` had not been run since the mission log. With the map it took 13 minutes, and a verdict 15 s. The first guess was that the new queries read every finding. They do not: the browser's timings

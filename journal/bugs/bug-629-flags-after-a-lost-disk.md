@@ -14,8 +14,18 @@
 
 ## Open
 
-There was no time for these.
+**A first delivery can be `maybe_repeat`** (`TestKnownIssueFirstDeliveryAfterALostDiskIsOnlyARepeat`). No rule can give both that test's answer and a flag on every repeat. Its sender is out of reach, and may have
+walked to the lost disk and delivered the message there. The drones and the new disk have the same state in both histories, and `TestMessageThatItsAbsentSenderMayHaveDeliveredIsFlagged` expects the opposite for the same faults.
 
-- A first delivery can be `maybe_repeat`, because a new disk does not know when the lost one stopped receiving (`TestKnownIssueFirstDeliveryAfterALostDiskIsOnlyARepeat`).
-- The repeats without a flag that docs/messages.md lists, among them a copy that was repaired after the loss for a stream that has already resumed.
-- `TestKnownIssueRepeatOfAnEarlierMaydayFollowsThatOfALaterOne`, and the seeds 1103110 and 1106663 of `simulations.txt`.
+The other choice was tried: only a drone's mark puts a message into `repeats`, and any other stays in `deliveries` with the label `"maybe_repeat": true`. That test and
+`TestMessageThatArrivesAgainIsFlaggedWhileItsMarksAreOutOfReach` then failed, because `deliveries` can get a true repeat after a known loss. It was undone. A program that follows the documents reads both lists, and loses nothing either way.
+
+**`TestKnownIssueRepeatOfAnEarlierMaydayFollowsThatOfALaterOne`.** When the recipient learns of the earlier mayday, the later one is already in its inbox. Each of the three remedies breaks another promise, so none was built:
+
+| Remedy | What it breaks |
+|---|---|
+| Omit the earlier repeat | That mayday waits for 30 s, although the later one may be a cancellation that excepts it. A mayday's arrival wins over its order |
+| Repeat the later one again | A mayday has one repeat |
+| Flag the earlier one `late` | That flag needs a lost disk |
+
+**Not attempted:** the repeats without a flag that docs/messages.md lists, and the order across two lost disks. The seeds 1103110 and 1106663 of `simulations.txt` no longer show the latter, although nothing has fixed it.

@@ -146,11 +146,19 @@ func (t *transaction) evictIncident(ended EndedIncident) {
 	}
 }
 
+// withdrawsJobs takes the body of an event.KindGround.
+func withdrawsJobs(coverageBody []byte) bool {
+	var coverage client.Coverage
+	_ = json.Unmarshal(coverageBody, &coverage) // the fold also uses the valid fields of an invalid body
+	return len(coverage.WithdrawnJobIDs) > 0
+}
+
 // isUnused reports whether no incident of a rescuer depends on stored: searched ground, a replaced edit, or a status event without a root.
+// A withdrawal of ground stays while its scan may still arrive, which would then read as searched.
 func (t *transaction) isUnused(stored *storedEvent) bool {
 	switch {
 	case stored.Kind == event.KindGround:
-		return true
+		return !withdrawsJobs(stored.Body)
 	case stored.Has(event.Register):
 		linkedIDs := t.listLinkedIDs(stored.GetTopic())
 		return len(linkedIDs) > 0 && !slices.Contains(linkedIDs, stored.ID) && t.listLinked(stored.ID.String()) == nil
@@ -160,7 +168,7 @@ func (t *transaction) isUnused(stored *storedEvent) bool {
 	return !slices.ContainsFunc(t.listLinked(stored.GetTopic()), func(root *storedEvent) bool { return concerns(&stored.Event, &root.Event) }) &&
 		!slices.ContainsFunc(stored.Names, func(id message.ID) bool {
 			root := t.getEventOrTombstone(id)
-			return root != nil && !root.isTombstone() || root == nil && t.hasAssignment(id) // see fold.KindReference
+			return root != nil && !root.isTombstone() || root == nil && (stored.Kind == event.KindWithdrawal || t.hasAssignment(id)) // see fold.KindReference
 		})
 }
 
