@@ -85,6 +85,7 @@ type contentionMeter struct {
 	surveyTime time.Duration // of the next reading
 	// busyShare is the part of the time in which the radio senses a carrier, and otherShare the part that is not its own.
 	busyShare, otherShare float64
+	usualShare            float64 // see Layer.GetSurgeShare
 	cellShare             float64 // see Layer.SetCellBusyShare
 }
 
@@ -103,6 +104,7 @@ func (m *contentionMeter) readSurvey(l *localNode, address radio.Address) {
 	otherTime := max(0, busyTime-(m.survey.TransmitTime-previous.TransmitTime))
 	m.busyShare += (min(1, float64(busyTime)/float64(elapsed)) - m.busyShare) * weight
 	m.otherShare += (min(1, float64(otherTime)/float64(elapsed)) - m.otherShare) * weight
+	m.updateUsualShare(elapsed)
 }
 
 // getWait returns the value of w at the present load.

@@ -74,6 +74,8 @@ type MeshSurroundings struct {
 	HeardCount int
 	// BusyShare is the part of the recent time in which the busiest channel between drones was in use.
 	BusyShare float64
+	// SurgeShare is link.Layer.GetSurgeShare.
+	SurgeShare float64
 	// The longest distance and the weakest signal of the drones that the radio may have to address.
 	MaxRangeMetres, MinSignalDBm float64
 	// MaxSignalDBm is the signal of the nearest drone, which gets most second copies.
@@ -290,6 +292,7 @@ func (t *topology) setCopyPriority(priority int, now time.Duration) {
 
 func (t *topology) adaptRadio(now time.Duration) {
 	surroundings := MeshSurroundings{MaxSignalDBm: t.ranking[0].signalDBm, BusyShare: t.neighbors.layer.GetMeshBusyShare(), CopyPriority: t.copyPriority}
+	surroundings.SurgeShare = t.neighbors.layer.GetSurgeShare()
 	for _, h := range t.ranking {
 		if now-h.heardTime < rangeLifetime {
 			surroundings.HeardCount++

@@ -102,6 +102,9 @@ func (r *meshRadio) getSettings(surroundings route.MeshSurroundings) radio.Setti
 			settings.Windows[radio.CategoryBackground] = divideWindow(radio.ContentionWindow{Min: 127, Max: 255}, surroundings.CopyPriority)
 		}
 	}
+	if !isNarrow {
+		dampSurge(&settings.Windows, surroundings)
+	}
 	if isNarrow && surroundings.HeardCount >= narrowCrowdedCount {
 		mask = narrowRateMask
 	}

@@ -77,6 +77,7 @@ func (r *thirdRadio) getSettings(surroundings route.MeshSurroundings) radio.Sett
 		windows[radio.CategoryBestEffort].Min = 255
 		windows[radio.CategoryBackground] = divideWindow(radio.ContentionWindow{Min: 255, Max: 255}, surroundings.CopyPriority) // a doubled window would starve the copies of weak links
 	}
+	dampSurge(&windows, surroundings)
 	if slots := t.MinWindowSlots; slots != 0 {
 		windows[radio.CategoryBackground] = radio.ContentionWindow{Min: slots, Max: max(slots, maxWindowSlots)}
 	}
