@@ -100,8 +100,12 @@ func (c *candidate) getSlowdown() float64 {
 // beacons of a weak link, whose probes need many attempts.
 func (c *candidate) getSilenceFactor() float64 {
 	const maxFadingFactor = 2.5
-	fadingShare := min(max((fadingSNRDB-c.snrDB)/(fadingSNRDB-requiredSINRsDB[0]), 0), 1)
-	return max(c.getSlowdown(), 1+(maxFadingFactor-1)*fadingShare)
+	return max(c.getSlowdown(), 1+(maxFadingFactor-1)*getRampShare(c.snrDB, fadingSNRDB, requiredSINRsDB[0]))
+}
+
+// getRampShare rises linearly from 0 where value is start to 1 where it is end. start may exceed end.
+func getRampShare(value, start, end float64) float64 {
+	return min(max((value-start)/(end-start), 0), 1)
 }
 
 func (c *candidate) isAdvertised() bool { return c.Channel != 0 }
@@ -272,12 +276,17 @@ func (t *candidateTable) getScore(c, reference *candidate, isJoined bool, now ti
 	if !c.isAdvertised() {
 		s.loadDB = unknownLoadDB
 	}
-	s.signalDB -= weakSlope * (max(weakSNRDB-s.signalDB, 0) + max(marginalSNRDB-s.signalDB, 0) + noiseSlope*max(noiseLimitedSNRDB-s.signalDB, 0))
-	s.signalDB -= isolationWeight*t.getIsolationDB(c, now) + getSNRAt1M(c.channel) - referenceSNRAt1MDB
+	s.signalDB -= getWeakSignalCostDB(s.signalDB) + t.getBandCostDB(c.channel)
+	s.loadDB += t.getInterferenceCostDB(c)
+	s.signalDB -= isolationWeight * t.getIsolationDB(c, now)
 	if c.IsRefusing || t.isOnIsland(c) && (now-t.connectedTime >= islandDelay || reference == nil || c.reachableCount != reference.reachableCount) {
 		s.signalDB -= islandPenaltyDB
 	}
 	return s
+}
+
+func getWeakSignalCostDB(snrDB float64) float64 {
+	return weakSlope * (max(weakSNRDB-snrDB, 0) + max(marginalSNRDB-snrDB, 0) + noiseSlope*max(noiseLimitedSNRDB-snrDB, 0))
 }
 
 func getClientCostDB(clientCount float64) float64 {
@@ -302,8 +311,7 @@ func (t *candidateTable) getIsolationDB(c *candidate, now time.Duration) float64
 	if math.IsInf(nearestM, 1) {
 		return 0
 	}
-	remoteShare := min(max((nearestM-minRemoteM)/(maxRemoteM-minRemoteM), 0), 1)
-	return remotePenaltyDB*remoteShare + isolationSlopeDB*math.Log10(min(max(nearestM, minIsolationM), maxIsolationM)/minIsolationM)
+	return remotePenaltyDB*getRampShare(nearestM, minRemoteM, maxRemoteM) + isolationSlopeDB*math.Log10(min(max(nearestM, minIsolationM), maxIsolationM)/minIsolationM)
 }
 
 func (t *candidateTable) isOnIsland(c *candidate) bool {

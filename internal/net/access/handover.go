@@ -21,6 +21,8 @@ const (
 	maxTargetAge = 5 * time.Second
 	// hysteresisDB is by how much another drone must be better.
 	hysteresisDB = 2.5
+	// minSNRGainDB raises that on a weak link, where hysteresisDB is less than the error of the estimated SNR.
+	minSNRGainDB = 1
 	// A review hands over with a probability that reaches 1 at this further gain. All handhelds of a crowd see the same
 	// outdated loads, so a gain in load must move only a few of them at a time.
 	certainSignalGainDB, certainLoadGainDB = 3, 45
@@ -66,6 +68,11 @@ func (r *Roamer) hasAlternative(now time.Duration) bool {
 	})
 }
 
+// getHysteresisDB returns by how much the score of another drone must exceed that of one with snrDB.
+func getHysteresisDB(snrDB float64) float64 {
+	return max(hysteresisDB, minSNRGainDB+getWeakSignalCostDB(snrDB)-getWeakSignalCostDB(snrDB+minSNRGainDB))
+}
+
 // reviewDrone starts a handover if another drone is better and the link is idle.
 func (r *Roamer) reviewDrone(now time.Duration) {
 	isBusy := now < r.postponedUntil || r.links.IsLinkBusy(r.selected.Drone)
@@ -98,8 +105,9 @@ func (r *Roamer) reviewDrone(now time.Duration) {
 		return
 	}
 	present := r.table.getScore(r.selected, r.selected, true, now)
-	gainDB := bestScore.getTotal() - present.getTotal() - hysteresisDB
-	signalGainDB := min(bestScore.signalDB-present.signalDB-hysteresisDB, gainDB)
+	minGainDB := getHysteresisDB(r.table.estimateSNR(r.selected, now))
+	gainDB := bestScore.getTotal() - present.getTotal() - minGainDB
+	signalGainDB := min(bestScore.signalDB-present.signalDB-minGainDB, gainDB)
 	r.isSettled = r.isSettled || signalGainDB <= 0
 	switch {
 	case gainDB <= 0:

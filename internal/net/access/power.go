@@ -139,7 +139,8 @@ func (s *Server) updateReach(now time.Duration) {
 func (r *Roamer) selectReach(now time.Duration) reach {
 	selected := reach{coverageClass: getCoverageClass(getCoveredDistance(r.table.getMotion(), &r.selected.Motion, r.channel, r.selected.snrDB, now))}
 	if r.selected.measuredCount > 0 {
-		selected.rateMask = getRateMask(r.selected.snrDB+r.radio.getPowerDBm(r.channel, selected)-r.channel.MaxPowerDBm, now < r.fallbackEndTime)
+		snrDB := r.selected.snrDB + r.radio.getPowerDBm(r.channel, selected) - r.channel.MaxPowerDBm
+		selected.rateMask = getRateMask(snrDB, now < r.fallbackEndTime) | r.table.getAddedRateMask(snrDB)
 	}
 	selected.maxBulkWindowSlots = getMaxBulkWindow(r.selected.snrDB, r.selected.BusyPercent)
 	return selected

@@ -27,6 +27,9 @@ const (
 	// On a shared channel a hint causes one initiation, at most once per sharedInitiationInterval. The radio repeats
 	// a lost frame itself, and a crowd's retries would take the airtime of the responses. See journal/mayday-on-one-channel.md.
 	sharedInitiationInterval = time.Second
+	// joinInitiationInterval applies instead to a handheld with a Selector, which calls one drone and gives it up within a second.
+	// One upload of another handheld can take all attempts of a frame. See journal/ruins.md.
+	joinInitiationInterval = 100 * time.Millisecond
 	// handshakeLifetime is how long one ephemeral key is offered, or one candidate is retained.
 	handshakeLifetime = 2 * time.Second
 	// handshakeHoldoff is the minimum age of a session before an unauthenticated hint replaces it.
@@ -246,6 +249,9 @@ func (h *handshaker) sendInitiation(n *Neighbor) time.Duration {
 		n.unansweredAddress = new(i.address)
 		if surveyor, hasSurvey := h.radio.(radio.Surveyor); hasSurvey && surveyor.SurveyChannel(i.address).ID != 0 {
 			i.dueTime, i.remainingCount = h.now+sharedInitiationInterval, 0
+			if h.selector != nil {
+				i.dueTime = h.now + joinInitiationInterval + n.radio.contention.getWait(saturationTimeout)
+			}
 		}
 		h.sendBulletin(i.address, h.keyring.GetEnrollment(h.self))
 		h.sendHandshakePacket(n, i.address, i.packet)
