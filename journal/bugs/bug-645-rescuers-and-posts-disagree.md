@@ -31,9 +31,11 @@ While it runs beside this one, their sets of ending updates and of assigned find
 
 `console/status_agreement_test.go`, `console/concurrent_assignment_test.go` and `TestAssigneeHasThePostsPositionAfterTheSenderLostItsDisk`. The random histories have `checkStatusesAgree`.
 Its first 150 histories found two gaps of the fix: a root kept the status `new` under the same assignee, and the joined closed mayday above.
+Seed 1214 found a third: a handheld without the original action took its time from whichever extension a refold had read. An extension now has the time and the batch flag of its action.
 
 ## Open
 
+- Seed 1179 of the random histories showed another person's position once, after a restore of a disk whose phone was paired with `same_person`. By its log that is the known issue `SamePersonContinues…`; it was not traced further.
 - The oracle accepts any status on a rescuer while the posts show the incident as `new`, because the further root may be one that the rescuer may not read.
 - Two findings that were assigned separately still keep both assignees until the next action.
 - The verdict `person` is lost if a cut-off post assigns that finding at the same time. It then reads as assigned without a verdict.

@@ -12,7 +12,7 @@ import (
 // so, Detail.UnnamedIDs lists that root until an extension of the deciding action names it. See event.Event.IsExtension.
 
 // addExtensions lists the action of each extension under the roots that the extension names. An action that this handheld
-// lacks is represented by the header of its first extension.
+// lacks is represented by the fields that all of its extensions share, because a refold has only some of those.
 func (f *folder) addExtensions(extensions []*event.Record) {
 	type substituteKey struct { // a rescuer's attestation must not speak for the roots of another
 		actionID message.ID
@@ -27,8 +27,10 @@ func (f *folder) addExtensions(extensions []*event.Record) {
 		if action == nil || action.Kind != event.KindAction {
 			key := substituteKey{extension.ActionID, extension.Clock, extension.Status, extension.Verdict, extension.AssigneeAddress}
 			if action = substitutes[key]; action == nil {
-				action = &event.Record{Event: extension.Event, ReceivedAt: extension.ReceivedAt, Cursor: extension.Cursor}
-				action.ID, action.ActionID, substitutes[key] = extension.ActionID, message.ID{}, action
+				action = &event.Record{Event: event.Event{
+					ID: extension.ActionID, Kind: event.KindAction, Traits: extension.Traits, SentAt: extension.SentAt, Clock: extension.Clock, Decision: extension.Decision,
+				}}
+				action.ActionID, substitutes[key] = message.ID{}, action
 			}
 		}
 		for _, named := range extension.Names {

@@ -74,7 +74,7 @@ func (l *Log) sendExtension(ctx context.Context, record *fold.Incident) error {
 	request.ContentType, request.Urgent = event.ContentTypeUpdate, record.Kind != fold.KindSurvivor
 	request.IdempotencyKey = fmt.Sprintf("%sextension/%.16x", service.AutomaticKeyPrefix, sha256.Sum256(fmt.Append(nil, deciding.MessageID, names)))
 	request.Body, _ = json.Marshal(extension) // it has only texts and integers
-	if err := l.sendAutomatic(ctx, request, replica.Options{ActionID: getLast(event.ParseIDs(deciding.MessageID))}); err != nil {
+	if err := l.sendAutomatic(ctx, request, replica.Options{ActionID: getLast(event.ParseIDs(deciding.MessageID)), ActionSentAt: deciding.SentAt}); err != nil {
 		return fmt.Errorf("send the status of incident %s: %w", record.ID, err)
 	}
 	return nil

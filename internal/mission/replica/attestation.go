@@ -65,7 +65,7 @@ func (t *transaction) offerAttestedAction(action *storedEvent) {
 	}
 	part := action.Event
 	part.ID, part.ActionID, part.PositionID = deriveEventID(part.GetAuthor(), "attested by "+r.self.String(), part.ID), part.ID, message.ID{}
-	part.Names, part.Traits = r.listOwnNames(&part), part.Traits&^event.Batch
+	part.Names = r.listOwnNames(&part)
 	record := event.Sign(part, nil, r.config.Signer)
 	record.ReceivedAt = action.ReceivedAt
 	t.addEvent(&input{record: record, isImported: true})

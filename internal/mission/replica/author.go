@@ -41,8 +41,10 @@ type Options struct {
 	Inherited *event.Event
 	Except    []message.ID
 	// The remaining fields belong to a response. Its message carries the events of AttachedIDs and their ends, as far as they fit.
-	PositionID   message.ID
-	ActionID     message.ID // makes an action an extension of that one
+	PositionID message.ID
+	// ActionID makes an action an extension of that one, whose time is ActionSentAt.
+	ActionID     message.ID
+	ActionSentAt time.Time
 	NoticeDigest string
 	IsBatch      bool
 	AttachedIDs  []message.ID
@@ -79,7 +81,11 @@ func (r *Replica) Prepare(request message.Request, options Options) (message.Req
 	t, contacts := r.beginTransaction(), r.config.GetRoster()
 	e.ID.Sender.ID, e.Team, e.PositionID, e.NoticeDigest = r.self, contacts.GetContact(r.self).Team, options.PositionID, options.NoticeDigest
 	e.Scopes = event.ListRequestScopes(contacts, r.self, request, &e)
-	if e.ActionID = cmp.Or(options.ActionID, e.ActionID); options.IsBatch {
+	if e.ActionID = cmp.Or(options.ActionID, e.ActionID); e.IsExtension() {
+		extended := t.getEvent(e.ActionID)
+		options.IsBatch = extended != nil && extended.Has(event.Batch)
+	}
+	if options.IsBatch {
 		e.Traits |= event.Batch
 	}
 	options.PairedID = cmp.Or(options.PairedID, new(r.config.GetPersonID(e.Phone)))
@@ -109,7 +115,7 @@ func (r *Replica) Prepare(request message.Request, options Options) (message.Req
 	}
 	attached := listAttachments(t, options.AttachedIDs)
 	request.BuildEvent = func(id message.ID, sentAt time.Time, maxBytes int) ([]byte, []store.Operation, error) {
-		e.ID, e.SentAt = id, sentAt
+		e.ID, e.SentAt = id, cmp.Or(options.ActionSentAt, sentAt)
 		return r.signEvent(e, request, options, attached, maxBytes)
 	}
 	// A mayday does not wait for a failing disk. Without its names it only loses its order among earlier runs.

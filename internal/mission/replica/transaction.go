@@ -487,7 +487,7 @@ func (t *transaction) listRelated(ids []message.ID) (related []*event.Record) {
 		switch {
 		case stored.isTombstone(): // shows the subscriber that the root is evicted, and not damaged
 		case stored.Has(event.Status):
-			if !stored.Has(event.Batch) || index < seedCount {
+			if !stored.Has(event.Batch) || stored.IsExtension() || index < seedCount {
 				pending = append(pending, stored.ListSubjects()...)
 			}
 			if stored.PositionID != (message.ID{}) {

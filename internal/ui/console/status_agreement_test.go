@@ -2,6 +2,7 @@ package console
 
 import (
 	"encoding/json"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/mission/event"
 	"github.com/vuhara/swarmnet/internal/mission/fold"
+	"github.com/vuhara/swarmnet/internal/mission/incident"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 )
 
@@ -182,5 +184,28 @@ func TestAnswerThatNamesAnExtensionCountsForItsTask(t *testing.T) {
 		m.deliverAll()
 		require.Equal(m.t, fold.TaskOnScene, listTasks(post, nil)[0].State)
 		require.True(m.t, slices.ContainsFunc(post.listLogRows(), func(row []string) bool { return row[3] == "h3: on scene" }))
+	})
+}
+
+func TestExtensionsOfABatchClosureKeepItsTimeAndJoinNoFindings(t *testing.T) {
+	runMission(t, func(m *mission) {
+		post := m.nodes[0]
+		sendBatch := func(sender *commandPost) {
+			for index := range 2 {
+				report := newFinding(fmt.Sprint("job", index), "flight", 0, 0.5)
+				report.ImageDigest, *report.Position = report.JobID, *getPositionEast(float64(1000*index), 5)
+				m.send(sender, "", report)
+			}
+			m.deliverAll()
+		}
+		sendBatch(m.nodes[1])
+		_, err := post.log.CloseBatch(m.t.Context(), incident.BatchClosure{Batch: "h1/flight"})
+		require.NoError(m.t, err)
+		sendBatch(m.nodes[3])
+		records := m.nodes[3].listIncidents("status=closed")
+		require.Len(m.t, records, 2)
+		for _, record := range records {
+			require.Equal(m.t, post.listSent()[0].SentAt, record.GetDecidingAction().SentAt)
+		}
 	})
 }
