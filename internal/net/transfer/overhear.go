@@ -65,6 +65,9 @@ func (m *Manager) CreateSeal(o *Outgoing) Seal {
 	return seal
 }
 
+// IsSealed reports whether the receiver of o has asked for sealed chunks, so that a listener overhears them.
+func (o *Outgoing) IsSealed() bool { return o.upload.rateCount != 0 }
+
 func (m *Manager) sendSealedChunk(o *Outgoing, index int) bool {
 	m.scratch = o.upload.cipher.appendSealed(m.beginMessage(typeSealedChunk, o.ID).Size(index), index, o.blob.getChunk(index))
 	return m.monitor.SendOverhearable(o.destination, mesh.ProtocolTransfer, m.scratch)
@@ -76,7 +79,7 @@ func (m *Manager) limitRates() {
 		return
 	}
 	rateCount := uint8(0)
-	if index := slices.IndexFunc(m.outgoing, func(o *Outgoing) bool { return o.upload.rateCount != 0 }); index >= 0 {
+	if index := slices.IndexFunc(m.outgoing, (*Outgoing).IsSealed); index >= 0 {
 		rateCount = m.outgoing[index].upload.rateCount
 	}
 	m.monitor.LimitRates(rateCount)

@@ -111,7 +111,9 @@ func (r *Requester) mayAdmit(job *openJob, now time.Duration) bool {
 		return false
 	}
 	isUploading := !job.upload.IsDelivered() && now-job.upload.GetHeardAt() < RefusalTimeout/2
-	if job.isSecondCopyLate && job.upload.IsDelivered() { // the mesh is too slow, since the ingress has the whole input
+	// The mesh is too slow if only the second copy is late. A direct or an overheard one may not have begun before the upload ends.
+	isForwarded := job.secondUpload == nil && !job.upload.IsSealed()
+	if job.isSecondCopyLate && (job.upload.IsDelivered() || job.isUploadInTime && isForwarded) {
 		return false
 	}
 	return isUploading || job.isArriving && job.forecasts[job.Placement.Holder] != 0 && job.forecasts[job.Placement.Standby] != 0

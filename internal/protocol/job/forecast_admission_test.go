@@ -125,6 +125,26 @@ func TestJobWhoseSecondCopyIsTooSlowIsRefusedWithinTwoSeconds(t *testing.T) {
 	require.Equal(t, Refused, s.getStatus(id).State)
 }
 
+func TestLongUploadWithTooSlowASecondCopyIsRefusedWithinTwoSeconds(t *testing.T) {
+	s, request := newTestSwarm(t, 2), newRequest()
+	s.Disconnect(mesh.HandheldID(0), mesh.DroneID(1))
+	request.Input, request.Deadline = make([]byte, 400_000), 10*time.Second
+	startedAt, passedBytes := s.Now(), map[mesh.NodeID]int{}
+	s.Filter = func(d harness.Datagram) bool {
+		if !d.Destination.IsDrone() || len(d.Payload) < 600 {
+			return true
+		}
+		passedBytes[d.Destination] += len(d.Payload)
+		if d.Destination == mesh.DroneID(1) {
+			return passedBytes[d.Destination] <= len(request.Input)/10
+		}
+		return passedBytes[d.Destination] <= len(request.Input)*9/10 || s.Now()-startedAt > 2500*time.Millisecond
+	}
+	id := s.submitJob(request)
+	s.Run(2 * time.Second)
+	require.Equal(t, Refused, s.getStatus(id).State, "state after 2 s, with a tenth of the second copy")
+}
+
 func TestStoredJobThatTheLastForecastAdmitsIsAccepted(t *testing.T) {
 	s, request := newTestSwarm(t, 2), newRequest()
 	s.Filter = func(d harness.Datagram) bool { return d.Protocol != mesh.ProtocolJob || d.Payload[0] != typeReport }

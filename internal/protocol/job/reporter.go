@@ -126,7 +126,7 @@ func (r *reporter) sendReportWithin(t *task, maxResultBytes int, class mesh.Clas
 		storedOn:  t.storedOn, finish: r.predictResult(t, now), crashCount: t.crashCount, queriedBy: t.queriedBy,
 		hasThirdCopy:      t.copy.GetHolderCount() == 3,
 		isHolderElsewhere: t.role == roleStandby && t.token.drone != t.copy.GetPartner(),
-		isArriving:        !t.copy.IsComplete() && !t.isSecondCopyTooSlow(now) || t.copy.IsComplete() && !t.isStored() && now-t.readyAt < maxSyncDelay && !r.isSyncHung(t, now),
+		isArriving:        !t.copy.IsComplete() && !t.isInputTooSlow(now) || t.copy.IsComplete() && !t.isStored() && now-t.readyAt < maxSyncDelay && !r.isSyncHung(t, now),
 	}
 	if t.result != nil {
 		sent.resultBytes = 1 + len(t.result.output) + len(t.result.detail)

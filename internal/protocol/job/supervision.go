@@ -31,6 +31,7 @@ type supervision struct {
 	isStallReported  bool          // by a drone of the latest upload
 	isArriving       bool          // a forecast has come from a drone that was still receiving or syncing the input
 	isSecondCopyLate bool          // by the latest forecast of the drone that is not the ingress
+	isUploadInTime   bool          // at its measured rate, by the latest forecast of the ingress
 	crashCounts      map[mesh.NodeID]int
 
 	grantedToken    token // the latest token that this requester issued in a grant
@@ -127,6 +128,8 @@ func (r *Requester) recordProgress(job *openJob, drone mesh.NodeID, received *re
 		job.forecasts[drone], job.isArriving = received.finish, job.isArriving || received.isArriving
 		if drone != job.ingress {
 			job.isSecondCopyLate = !received.isArriving && received.storedOn[0] == 0
+		} else if !job.upload.IsDelivered() { // a pause of the upload alone does not refuse the job
+			job.isUploadInTime, job.isArriving = received.isArriving, true
 		}
 	}
 	if !received.canFinish && received.storedOn[0] != 0 && drone == job.token.drone && job.phase == phaseWaiting && job.missedQueries == 0 {

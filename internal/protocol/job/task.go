@@ -114,9 +114,9 @@ func (t *task) extrapolateInput(now time.Duration) time.Duration {
 	return scaleDuration(now-(t.readyAt-t.airtime), missingShare/max(1-missingShare, minArrivedShare))
 }
 
-// isSecondCopyTooSlow reports whether this drone's copy is overdue, and would miss the job's deadline at its measured rate.
-func (t *task) isSecondCopyTooSlow(now time.Duration) bool {
-	return !t.allowsLate && !t.copy.IsPrimary() && !t.copy.IsComplete() && now > t.readyAt-t.airtime/2 && now+t.extrapolateInput(now)+t.whole.Tail > t.dueAt
+// isInputTooSlow reports whether this drone's copy is overdue, and would miss the job's deadline at its measured rate.
+func (t *task) isInputTooSlow(now time.Duration) bool {
+	return !t.allowsLate && !t.copy.IsComplete() && now > t.readyAt-t.airtime/2 && now+t.extrapolateInput(now)+t.whole.Tail > t.dueAt
 }
 
 // taskTable holds a drone's tasks. It is the state that the parts of a Worker share.

@@ -36,6 +36,7 @@ func (r *Requester) startUpload(job *openJob, now time.Duration) {
 	job.attempt, job.phase, job.timerAt, job.missedQueries = s.attempt, phaseUploading, now, 0
 	job.startedAt, job.Placement.Ingress, job.isPlaced, job.isStored = now, job.ingress, false, false
 	job.queriedAt, job.forecasts, job.isStallReported, job.isArriving, job.isSecondCopyLate = 0, map[mesh.NodeID]time.Duration{}, false, false, false
+	job.isUploadInTime = false
 	if !r.transfers.IsShared(job.ingress) { // otherwise the start is only an offer
 		job.Attempts++
 	}
