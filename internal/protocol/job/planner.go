@@ -244,6 +244,9 @@ func (p *planner) considerPlan(plan bid, n *neighbor, second *transferPlan) {
 	if plan.holder != p.self {
 		plan.cost += n.link.RoundTrip + sharingCost // its lease begins one hop later, and its result may need a relay
 	}
+	if p.isShared {
+		plan.cost += p.getLateResultCost(executed - arrival.finish)
+	}
 	if p.kindLists.Get(holder.kindsDigest)[p.kind].isFailing {
 		plan.cost += breakPenalty
 	}

@@ -21,6 +21,8 @@ const (
 	idleDistanceCost, busyDistanceCost = 160 * time.Millisecond, 3400 * time.Millisecond
 	// uploadAirtimeWeight does the same for the airtime that an upload loses by a rate that the partner can overhear.
 	uploadAirtimeWeight = 6
+	// A run queue costs longQueueWeight times more from maxCheapQueueTime on.
+	maxCheapQueueTime, longQueueWeight = 400 * time.Millisecond, 3
 	// minPartnerSilence is the least silence after which a suspect partner is replaced.
 	minPartnerSilence = 120 * time.Millisecond
 	// maxSharedQueryTime bounds how long before RefusalTimeout the last forecast is requested. A slow link would otherwise
@@ -41,6 +43,12 @@ func (d *taskTable) getCopyCost(link *mesh.Link, sizeBytes int) time.Duration {
 		}
 	}
 	return cost
+}
+
+// getLateResultCost returns the further cost of a plan whose result follows its input after executionTime. The wait for a grant and
+// a takeover need most of a standard deadline, so a long run queue is worse than the long copy that avoids it.
+func (p *planner) getLateResultCost(executionTime time.Duration) time.Duration {
+	return longQueueWeight * max(0, executionTime-p.estimate.Total-maxCheapQueueTime)
 }
 
 // predictSharedForward is predictForward for a neighbor on a shared channel. The last burst leaves after the upload has ended.

@@ -140,3 +140,10 @@ func TestLateCopiesThrottleADroneAndItsNeighborsUntilTheyAreIdle(t *testing.T) {
 	require.Zero(t, s.drones[anchor].worker.bidder.throttle.level)
 	s.requireSuccess(s.submitJob(newRequest()))
 }
+
+func TestLongRunQueueCostsMoreThanItsDelay(t *testing.T) {
+	p := planner{estimate: Estimate{Total: time.Second}}
+	require.Zero(t, p.getLateResultCost(p.estimate.Total+maxCheapQueueTime), "a long execution without a long queue")
+	busyLinkCost := idleDistanceCost + busyDistanceCost/2 // of a copy over one kilometer
+	require.Greater(t, time.Second+p.getLateResultCost(p.estimate.Total+time.Second), busyLinkCost)
+}
