@@ -581,3 +581,4 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [A preemption at the start looked like a suspend](bugs/bug-false-suspend-at-start.md)
 - [Two tests failed now and then, and the product was right](bugs/bug-new-tests-that-raced.md)
 - [A carried mayday that preceded its group key was never shown](bugs/bug-parcel-before-its-key.md)
+- [A series of power losses failed a harmless job](bugs/bug-power-losses-use-up-tries.md)

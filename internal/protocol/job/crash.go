@@ -18,6 +18,9 @@ const (
 	// crashRetryDelay holds a job back after a crash, so that the other drone or the requester can first
 	// add the crashes that it knows of.
 	crashRetryDelay = 500 * time.Millisecond
+	// A restarted drone withholds a job that has crashed for minUptime, and its last try for lastTryUptime. A series of power
+	// losses at shorter intervals thus does not use up its tries, and a job that does crash its drone leaves time for the others.
+	minUptime, lastTryUptime = 4 * time.Second, 10 * time.Second
 	// crashPrefix precedes the job ID. The value is the crash count if the drone dies now.
 	crashPrefix = "job-crashes/"
 	// maxOrphanedCounts bounds the counts of jobs whose input did not reach the disk before the crash.
@@ -31,10 +34,22 @@ type crashState struct {
 	isMarked          bool          // the stored count includes the present execution
 	markerDueAt       time.Duration // until then the execution waits for that count's sync
 	retryAt           time.Duration
+	isRecovered       bool          // the task dates from the drone's restart
 	suspendedUntil    time.Duration // until then the job is left to other drones
 	hasFailedEarlyTry bool          // see isPostponed
 	isDeferredByFault bool          // see updateDeferral
 	crashDetail       string        // the text of the latest ErrExecutorUnavailable that counted as a crash
+}
+
+// getRetryTime returns when t may next start. A job with a near deadline is not withheld.
+func (t *task) getRetryTime() time.Duration {
+	switch crashCount := t.crashCount + t.partnerCrashCount; {
+	case !t.isRecovered || crashCount == 0 || !t.allowsLate && t.dueAt-t.whole.Total < t.createdAt+2*lastTryUptime:
+		return t.retryAt
+	case crashCount < maxCrashCount-1:
+		return max(t.retryAt, t.createdAt+minUptime)
+	}
+	return max(t.retryAt, t.createdAt+lastTryUptime)
 }
 
 // crashLog makes crash counts durable. It writes the next count before an execution and takes it back

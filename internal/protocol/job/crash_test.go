@@ -75,6 +75,26 @@ func TestSplitJobSurvivesThreePowerLossesOfBothDrones(t *testing.T) {
 	s.requireSuccess(id)
 }
 
+func TestJobSurvivesASeriesOfPowerLossesThatOutpaceItsExecution(t *testing.T) {
+	for _, droneCount := range []int{2, 3} {
+		for _, split := range []string{SplitNever, ""} {
+			s, request := newTestSwarm(t, droneCount), newImageRequest()
+			s.setTuning(Tuning{Split: split})
+			request.AllowLate = true
+			id := s.submitJob(request)
+			s.waitUntilAccepted(id)
+			for range 2 * maxCrashCount {
+				s.RunUntil(5*time.Second, func() bool { return s.countEvents(audit.Started) > 0 })
+				s.Run(30 * time.Millisecond)
+				for index := range droneCount {
+					s.startDrone(s.drones[mesh.DroneID(index)].Restart())
+				}
+			}
+			s.requireSuccess(id)
+		}
+	}
+}
+
 func TestStalledExecutorCostsATakeover(t *testing.T) {
 	s, request := newTestSwarm(t, 3), newRequest()
 	id := s.submitJob(request)

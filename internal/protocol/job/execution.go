@@ -121,7 +121,7 @@ func (d *taskTable) countCores(isSelected func(*task) bool) (count int) {
 
 // canStart reports whether t has the lease and the input to begin, and would block no earlier job for too long.
 func (s *scheduler) canStart(t *task, now time.Duration) bool {
-	if t.copy.Revision > 0 || !t.isRunnable(now) || !s.canExecute(t) || now >= t.startUntil && !s.config.Tuning.DisableLeases || !s.isDue(t.retryAt, now) {
+	if t.copy.Revision > 0 || !t.isRunnable(now) || !s.canExecute(t) || now >= t.startUntil && !s.config.Tuning.DisableLeases || !s.isDue(t.getRetryTime(), now) {
 		return false
 	}
 	if !t.copy.IsComplete() && t.whole.Tail == t.whole.Total {

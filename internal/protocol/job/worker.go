@@ -168,7 +168,7 @@ func (w *Worker) getOrCreateTask(c *custody.Copy) *task {
 	w.setEstimates(t)
 	t.retryAt = now
 	t.scheduleReport(now, idleReportDelay)
-	t.crashCount = w.scheduler.crashes.takeCount(t.id)
+	t.crashCount, t.isRecovered = w.scheduler.crashes.takeCount(t.id), c.IsRecovered()
 	if t.crashCount > 0 {
 		t.retryAt = now + 2*crashRetryDelay // the links of a restarted drone are not up yet
 		t.scheduleReport(now, minQueryTimeout)
