@@ -69,6 +69,8 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Finding a handheld](directory.md)
 - [A directory by lookup, with news for the vicinity](directory-lookup.md)
 - [The traffic of an idle swarm on a shared channel](idle-traffic.md)
+- [What a loaded mesh sends besides payload](control-airtime.md)
+- [Jobs in a large swarm on Wi-Fi](large-wifi-swarm.md)
 - [The 20 MHz mesh, and the holds of long paths](narrow-mesh.md)
 - [Rates and timers from the link](measured-rates.md)
 - [A link that follows its acknowledgements](delay-window.md)

@@ -69,7 +69,7 @@ func (d *directory) start(config Config, neighbors *neighborTable, forwarder *fo
 	environment, now := config.Environment, config.Environment.Clock.Now()
 	*d = directory{
 		environment: environment, neighbors: neighbors, forwarder: forwarder, routes: routes,
-		ring:      ring{drones: []mesh.NodeID{routes.self}, changeTime: now, vicinityCount: cmp.Or(int(config.Tuning.VicinityDrones), defaultVicinityCount)},
+		ring:      ring{drones: []mesh.NodeID{routes.self}, changeTime: now, vicinityCount: cmp.Or(int(config.Tuning.VicinityDrones), defaultVicinityCount), configuredCount: int(config.Tuning.VicinityDrones)},
 		news:      news{random: rand.New(rand.NewPCG(environment.Random.Uint64(), 0)), startTime: now + maxStartDelay},
 		registrar: registrar{sendTime: now},
 		lookups:   lookups{checkLimiter: rate.NewLimiter(rate.Every(checkInterval), checkBurst), noticeLimiter: rate.NewLimiter(rate.Every(noticeInterval), noticeBurst)},

@@ -111,10 +111,11 @@ func (d *directory) sendLookups(now time.Duration) {
 	d.sendBatches(all, "route_lookups")
 }
 
-// getReplyTime returns for how long a handheld that is only unknown must be needed before a lookup. A need usually ends with its reply.
+// getReplyTime returns for how long a handheld that is only unknown must be needed before a lookup. A need usually ends with its reply,
+// which a congestion delays. Its lookups and their answers would then take as many hops as the messages.
 func (d *directory) getReplyTime() time.Duration {
 	if d.neighbors.isShared {
-		return sharedReplyTime
+		return sharedReplyTime + d.environment.Deferral
 	}
 	return 0
 }

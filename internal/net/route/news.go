@@ -41,6 +41,11 @@ type news struct {
 	startTime time.Duration
 }
 
+// isNewsDatagram reports whether the datagram of a link has news. A relay's own links carry the same news, so it takes no detour.
+func isNewsDatagram(data []byte) bool {
+	return len(data) > 1 && mesh.Protocol(data[0]) == protocolDirectory && (data[1] == kindNews || data[1] == kindAnchorLists)
+}
+
 // hasMoved is false on a shared channel, where the link lists give the positions of the anchors instead.
 func (d *directory) hasMoved(r *record) bool {
 	return !d.neighbors.isShared && r.hasPosition && r.cell.getPoint().Distance(r.announced.cell.getPoint()) > maxPositionError

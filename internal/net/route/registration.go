@@ -17,6 +17,9 @@ const (
 	ringSettlingTime, maxRegistrationDelay = 2 * reviewInterval, 2 * time.Second
 	// An urgent registration is repeated after minRepeatInterval, which grows by repeatGrowth up to the refresh period.
 	minRepeatInterval, repeatGrowth = 4 * time.Second, 4
+	// On a shared channel, the first repetition waits for repeatIntervalPerDrone for each drone if that is longer. After the start of a
+	// large swarm, all registrations would otherwise be repeated while they are still on their way.
+	repeatIntervalPerDrone = 100 * time.Millisecond
 	// The refresh period is refreshHopInterval for each hop of each record of the anchor, and at least minRefreshPeriod.
 	// The refresh thus costs a drone the same in a swarm of any size.
 	refreshHopInterval, minRefreshPeriod = 250 * time.Millisecond, 20 * time.Second
@@ -95,6 +98,8 @@ func (d *directory) advanceRegistration(id mesh.NodeID, period int32, now time.D
 	switch {
 	case current != previous && state.isHandover:
 		state.interval, isUrgent = period, !d.neighbors.isShared
+	case current != previous && d.neighbors.isShared:
+		state.interval, isUrgent = min(toLocationTime(max(minRepeatInterval, time.Duration(len(d.ring.drones))*repeatIntervalPerDrone)), period), true
 	case current != previous:
 		state.interval, isUrgent = toLocationTime(minRepeatInterval), true
 	case toLocationTime(now) >= state.repeatTime:

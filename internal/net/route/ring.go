@@ -14,6 +14,9 @@ const (
 	// defaultVicinityCount is the number of nearest drones whose handhelds a drone follows by news. It bounds the news that a
 	// drone carries, whatever the size of the swarm. See journal/directory-lookup.md.
 	defaultVicinityCount = 160
+	// On a shared channel, the vicinity shrinks in proportion as the swarm exceeds that count, to minSharedVicinityCount. It would hold
+	// few of the far recipients, and its news would take the airtime of their messages. See journal/large-wifi-swarm.md.
+	minSharedVicinityCount = 40
 	// rankingInterval is the longest time for which the ranks of the drones are kept while the same drones are reachable.
 	rankingInterval = 5 * time.Second
 )
@@ -27,9 +30,10 @@ type ring struct {
 	drones     []mesh.NodeID // the reachable ones, by getRingPosition
 	changeTime time.Duration // of drones
 	// ranks holds each drone's index in the order of distances, by drone ID, as of the last time that it was reachable.
-	ranks         []uint16
-	rankingTime   time.Duration
-	vicinityCount int
+	ranks       []uint16
+	rankingTime time.Duration
+	// vicinityCount is configuredCount, unless that is 0.
+	vicinityCount, configuredCount int
 }
 
 // getRingPosition is Fibonacci hashing, which spaces consecutive IDs evenly.
@@ -71,6 +75,9 @@ func (d *directory) updateRing(now time.Duration) {
 	r.ranks, r.rankingTime = growSlice(r.ranks, int(slices.Max(drones))+1), now
 	for rank, id := range drones {
 		r.ranks[id] = uint16(rank)
+	}
+	if r.vicinityCount = cmp.Or(r.configuredCount, defaultVicinityCount); r.configuredCount == 0 && d.neighbors.isShared {
+		r.vicinityCount = min(max(defaultVicinityCount*defaultVicinityCount/len(drones), minSharedVicinityCount), defaultVicinityCount)
 	}
 	if isChanged {
 		slices.SortFunc(drones, compareRingPositions)

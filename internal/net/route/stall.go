@@ -9,7 +9,7 @@ import (
 
 // HandleStalled reroutes a datagram only if another link leads to its destination, because the stalled one may return.
 func (h *linkHandler) HandleStalled(stalled *link.Neighbor, class mesh.Class, data []byte) bool {
-	if len(data) == 0 || data[0] > kindRelayed {
+	if len(data) == 0 || data[0] > kindRelayed || isNewsDatagram(data) {
 		return false
 	}
 	now := h.forwarder.environment.Clock.Now()
