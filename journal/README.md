@@ -376,6 +376,7 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [671: Maydays collapse a relayed team](bugs/bug-671-maydays-collapse-relayed-team.md)
 - [671: A window with a backlog stayed small after an outage](bugs/bug-671-window-stays-small.md)
 - [672: A short lag throttled a drone for many seconds](bugs/bug-672-short-lag.md)
+- [673: A drone took a fifth more processor time, and repeats ignored other programs](bugs/bug-673-processor-time.md)
 - [675: A refused upload kept sending](bugs/bug-675-refused-upload-keeps-sending.md)
 - [`submit --watch` never finished a partly scanned video](bugs/bug-new-abandoned-partial-video.md)
 - [Unicasts to absent handhelds delay the storage of later messages](bugs/bug-new-absent-handhelds-delay-storage.md)
