@@ -45,7 +45,6 @@ func ServeIfChild(role string, handler Handler) {
 	// A terminal or a service manager signals the parent too, which may still have jobs to finish.
 	signal.Ignore(syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP)
 	debug.SetMemoryLimit(int64(memoryBytes / 3))
-	coarsenTimers()
 	err = errors.Join(restrictProcess(uint64(memoryBytes)), syscall.SetNonblock(syscall.Stdin, true))
 	if err == nil {
 		s := &server{handler: handler, connection: os.NewFile(uintptr(syscall.Stdin), "parent"), idleTimer: time.AfterFunc(idleDelay, debug.FreeOSMemory)}

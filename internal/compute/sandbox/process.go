@@ -118,7 +118,7 @@ func (p *Process) Start() error {
 	c.command.Env = []string{memoryVariable + "=" + strconv.Itoa(p.Limits.MemoryBytes), roleVariable + "=" + p.Role, "GOMAXPROCS=1", "GOTRACEBACK=none", "GODEBUG=" + os.Getenv("GODEBUG")}
 	c.stderr, err = c.command.StderrPipe()
 	if err == nil {
-		err = c.command.Start()
+		err = startWithTimerSlack(c.command)
 	}
 	if err != nil {
 		return errors.Join(err, connection.Close())

@@ -3,10 +3,14 @@ package sandbox
 import (
 	"errors"
 	"os"
+	"os/exec"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // getExecutablePath names the running program even after an upgrade has replaced its file.
@@ -25,11 +29,15 @@ func restrictProcess(memoryBytes uint64) error {
 	return errors.Join(err, syscall.Setrlimit(syscall.RLIMIT_DATA, &limit))
 }
 
-// coarsenTimers lets every sleep of this process end up to 2 ms late. After each wake-up of the process, the runtime's
-// monitor thread would otherwise run 50 times at intervals of 20 µs.
-func coarsenTimers() {
-	const slack = 2 * time.Millisecond
-	_, _, _ = syscall.AllThreadsSyscall(syscall.SYS_PRCTL, syscall.PR_SET_TIMERSLACK, uintptr(slack), 0) // fails with cgo, which costs only time
+// startWithTimerSlack lets every sleep of the child end up to 2 ms late. After each wake-up of the child, its runtime's monitor
+// thread would otherwise run 50 times at intervals of 20 µs. That thread starts before any Go code, so it can only inherit the slack.
+func startWithTimerSlack(command *exec.Cmd) error {
+	const slack, defaultSlack = 2 * time.Millisecond, 0
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0) // a failure costs only processor time
+	defer func() { _ = unix.Prctl(unix.PR_SET_TIMERSLACK, defaultSlack, 0, 0, 0) }()
+	return command.Start()
 }
 
 // isMemoryLimited is false under the race detector, which maps far more than the heap.

@@ -2,7 +2,10 @@
 
 package sandbox
 
-import "os"
+import (
+	"os"
+	"os/exec"
+)
 
 func getExecutablePath() (string, error) { return os.Executable() }
 
@@ -13,4 +16,4 @@ func restrictProcess(uint64) error { return nil }
 
 func readHostSample([]int) hostSample { return hostSample{} }
 
-func coarsenTimers() {}
+func startWithTimerSlack(command *exec.Cmd) error { return command.Start() }

@@ -265,6 +265,9 @@ func (b *broadcaster) handleBroadcast(kind link.Interface, data []byte, signalDB
 
 // relayWaves makes the broadcasts that are due.
 func (b *broadcaster) relayWaves() {
+	if len(b.waiting) == 0 {
+		return
+	}
 	now := b.forwarder.environment.Clock.Now()
 	b.waiting = slices.DeleteFunc(b.waiting, func(w *wave) bool {
 		if now >= w.relayTime {

@@ -69,6 +69,9 @@ func (f *forwarder) watchEnvelope(next *neighbor, e *envelope, now time.Duration
 // hedgeOverdue hedges the watched envelopes that are due and unacknowledged. A stalled or broken link has rerouted its own.
 func (f *forwarder) hedgeOverdue(now time.Duration) {
 	h := &f.hedger
+	if len(h.watched) == 0 {
+		return
+	}
 	h.watched = slices.DeleteFunc(h.watched, func(w watchedEnvelope) bool { return now-w.sentTime >= mergeDuration })
 	for index := range len(h.watched) { // hedgeEnvelope appends
 		w := h.watched[index]

@@ -32,6 +32,7 @@ type StallReporter interface {
 type stallState struct {
 	isStalled       bool
 	stallFaultUntil time.Duration // zero without a fault
+	polledAt        time.Duration
 }
 
 func (d *taskTable) reportStall(now time.Duration) {
@@ -71,6 +72,11 @@ func (d *taskTable) attributeFailure(t *task, receipt []byte) {
 
 // pollProgress updates isStalled, the suspended kinds and the drone's fault.
 func (d *taskTable) pollProgress(now time.Duration) {
+	const idlePollInterval = 10 * time.Millisecond // a Runner takes far longer to notice a stall
+	if d.stallFaultUntil == 0 && len(d.suspendedUntil) == 0 && now-d.polledAt < idlePollInterval {
+		return
+	}
+	d.polledAt = now
 	reporter, canStall := d.config.Runner.(StallReporter)
 	if isStalled := canStall && reporter.IsStalled(); isStalled != d.isStalled {
 		d.isStalled = isStalled

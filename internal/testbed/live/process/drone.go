@@ -45,7 +45,7 @@ func newDroneRole(p *process) (role, error) {
 			return nil, err
 		}
 		config.Environment.Audit = func(event audit.Event) {
-			p.evidence.Append(history.AuditRecord{Event: event, Drone: id, Time: history.ToMicros(p.getLoadTime())})
+			p.evidence.AppendAudit(history.AuditRecord{Event: event, Drone: id, Time: history.ToMicros(p.getLoadTime())})
 		}
 	}
 	if p.scenario.HasGrayFault(scenario.GrayLargePacketLoss) {
