@@ -10,16 +10,17 @@ processes and their scan processes, in thousands, at 57fb3bbc. That commit has t
 | Part | f8f3d34d | 57fb3bbc | Cause |
 |---|---|---|---|
 | The scan process | 4.1 | 9.5 | Repeats, and 0.7 for the known image |
-| Calls to it, the scheduler and the monitor thread | 5.4 | 7.9 | Each repeat and known image is a further transfer and several thread wake-ups |
+| Calls to it, the scheduler and the monitor thread | 4.6 | 6.1 | Each repeat and known image is a further transfer and several thread wake-ups |
 | Receiving, with all upper layers | 19.1 | 22.7 | No single function. Each message and custody record passes more checks, on a cold cache |
 | The job worker's tick | 3.2 | 4.5 | It polled the repeats, and locked the runner for each open execution |
 | Sync completions | 0.8 | 1.3 | The audit log's digest of each input, which only the testbed computes |
-| Sending, with the emulator | 8.5 | 8.9 | |
-| Everything else | 38.4 | 41.2 | Spread evenly, also over unchanged code such as `memmove` |
+| Sending, with the emulator | 8.5 | 8.8 | |
+| Everything else | 39.2 | 43.0 | Spread evenly, also over unchanged code such as `memmove` |
 | **Sum** | 79.5 | 96.0 | |
 
-The half that the finder could not attribute is thus mostly the repeats too: their wake-ups in the drone's own process and, presumably, the cache lines that they evict.
-On an idle host, `disable_repeats` alone saves 0.009 to 0.012 core of 0.083 to 0.091.
+So the checks of scans are two fifths of the difference. The half that the finder could not attribute has no single cause: no function of the drone's own code has over 1%, and the
+samples lie on the first access to each object. A tick starts with cold caches, and each new layer adds a few lines to every tick and message. That fits the difference
+being larger on a crowded host than on an idle one, but this virtual machine has no hardware counters to prove it.
 
 **A wrong guess:** more datagrams. In 40 s of the fifth, a851817e forwarded 5% more and retransmitted 5% more, with equal ticks and 3% more syncs.
 
@@ -32,13 +33,16 @@ Each figure is the share of a profile that the change addressed. A removed cache
 | `ListLinkedDrones` gives IDs without describing links, and `GetHeldDelay` describes none without a shared channel | 4.8% of a handheld, 0.8% of a drone | 1.1% of a handheld is left |
 | Outboxes are served only when one is due, and `ordered.Map.Len` reads no second cache line | 1.0% of a drone | |
 | The pixel checksum and `ReadSamples` use the samples' memory in place | 21% of the scan process | 6% |
-| The scan process serves on an unlocked thread, has a timer slack of 2 ms, and takes an input in one write. The runner skips an `Advance` without new bytes | 0.091 core per drone | 0.086, in one simultaneous pair of `small-host.yaml` |
+| The scan process serves on an unlocked thread, and takes an input in one write. The runner skips an `Advance` without new bytes | 0.091 core per drone | 0.086, in one simultaneous pair of `small-host.yaml` |
+| The scan process inherits a timer slack of 2 ms, which calms its monitor thread. Ticks skip the stall check and two empty lists. The testbed writes simple audit records without reflection | 0.128, 0.118 and 0.126 core | 0.126, 0.115 and 0.123, in three simultaneous pairs without repeats |
 | A roster lists its revoked handhelds once | 3 ms for each handheld of `large.yaml` after each change of the roster | |
 
-The finder's patches 6 and 7 polled less often instead, which delayed the same work by up to 250 ms. These changes delay nothing.
+The finder's patches 6 and 7 polled less often instead, which delayed the same work by up to 250 ms. Of these changes, only the stall check is later, by up to 10 ms.
 
-**Not done.** A tick that has only beacons could skip the upper layers, for an estimated 5% of a handheld. Roaming depends on such ticks. An encoder
-of audit records without reflection would save 1% of a drone, but only in the testbed.
+My first timer slack used `AllThreadsSyscall`, which fails in a build with cgo. A profile showed that it had changed nothing.
+
+**Not done.** A tick that has only beacons could skip the upper layers, for an estimated 5% of a handheld. Roaming depends on such ticks. A drone could
+likewise skip its idle layers for about 2%, if each kept its own wake time.
 
 ## Repeats
 
@@ -49,7 +53,7 @@ or if the event loop lags by over 6 ms. The lag also covers a container's quota 
 
 | Option | Verdict |
 |---|---|
-| The lag alone (the finder's patch 8) | A busy loop on the same core causes almost no lag, because the scheduler prefers a thread that sleeps |
+| The lag alone (the finder's patch 8) | Not enough: the scheduler prefers a thread that sleeps, and the finder's 24 busy loops on one core never caused a lasting lag of 40 ms |
 | A second scan process under `SCHED_IDLE` | Not built. It would not yield to another control group, its memory would need known images of its own, and a starved piece would hold its core of the schedule |
 | Pressure stall information | Not built. It covers all processors, whatever the affinity, and a kernel may lack it |
 | No repeat at all on a busy host | It would undo [634](bug-634-nobody-without-a-search.md) for a drone with few jobs, which drops no repeat and so never reaches the required one in twenty |
@@ -68,7 +72,15 @@ Real processes beside a busy loop, on a host with a load of 65, one run each:
 
 ## Result
 
-RESULT
+`peak.yaml` for 30 s at 9448f2a8, alternating with f8f3d34d on an otherwise idle host of 32 cores. The hypervisor withheld 380 processor seconds from f8f3d34d's run of seed 12101, which finished 69% of its jobs on time.
+
+| Seed | Job p99, ms | Message p99, ms | Cores per drone | The same without repeats |
+|---|---|---|---|---|
+| 12101 | none, 455 | none, 117 | 0.092, 0.084 | 0.072 |
+| 12102 | 455, 462 | 119, 122 | 0.074, 0.091 | 0.081 |
+| 12103 | 450, 451 | 116, 118 | 0.072, 0.083 | 0.074 |
+
+On a host with a load of 50 to 70, three simultaneous runs of `small-host.yaml` without repeats still took **11% more** for a drone than f8f3d34d, and 16% more for the handhelds. a851817e took 18% and 23% more in one such run.
 
 ## 1,000 drones
 
@@ -89,7 +101,7 @@ and the review of all directory records (0.001 core). Those were left.
 
 ## Tests
 
-`job/repeat_budget_test.go`, whose two tests of yielding fail without the budget, `sandbox/host_load_test.go`, `sandbox/host_load_linux_test.go` and `TestRevokedHandheldsAreListedInOrderWithoutCameras`.
+`job/repeat_budget_test.go`, whose two tests of yielding fail without the budget, `sandbox/host_load_test.go`, `sandbox/host_load_linux_test.go`, `TestOnlyTheChildGetsTheTimerSlack`, `TestAppendAuditWritesTheSameLineAsAppend` and `TestRevokedHandheldsAreListedInOrderWithoutCameras`.
 
 ## Open
 
