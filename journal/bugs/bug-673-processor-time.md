@@ -48,8 +48,9 @@ likewise skip its idle layers for about 2%, if each kept its own wake time.
 
 **The invariant:** idle repeats take only processor time that no other program needs, except for a fixed rate. `repeatBudget` enforces it.
 
-A host is busy if other programs take over three quarters of what the drone leaves of the processors that its scans may use, by `/proc/stat` twice a second,
-or if the event loop lags by over 6 ms. The lag also covers a container's quota and the simulator.
+A host is busy if other programs take over half of what the drone leaves of the processors that its scans may use, by `/proc/stat` twice a second,
+or if the event loop lags by over 6 ms. The lag also covers a container's quota and the simulator. The limit was three quarters at first, and is so in the runs of this
+section and at 9448f2a8. With it, 44 machines near saturation still did 46% of their repeats; see "1,000 drones".
 
 | Option | Verdict |
 |---|---|
@@ -96,6 +97,15 @@ a link storm at 5 s and a crash at 8 s. Every run delivered all of its 495,000 m
 So the present protocol is no worse under saturation. The cause was probably [672](bug-672-short-lag.md) together with the repeats, but 843f9177 was not simulated, and the model charges
 packets and syncs, not instructions.
 
+On real processes, 44 machines of 8 cores ran 65 s of `large.yaml` once with each commit, on seed 19001. Both delivered all 2,145,002 messages. **The tail is still longer:**
+
+| Commit | Message p99, ms | Job p99, ms | Refused as overloaded | Cores per drone | Cores for handhelds | Control bytes a second |
+|---|---|---|---|---|---|---|
+| f8f3d34d | 294 | 558 | 4 | 0.084 | 49 | 14,338 |
+| dd88a583 | 347 | 717 | 230 | 0.100 | 57 | 16,996 |
+
+The slowest machines were near saturation, with a lag p99 of over 40 ms. That run preceded the lower limit for a busy host, and was not repeated with it.
+
 A profile of 6 s of `large.yaml` against `peak.yaml` shows what grows with the swarm. Besides the roster, that is the longer paths, the routes in beacons (about 0.002 core for each drone)
 and the review of all directory records (0.001 core). Those were left.
 
@@ -107,4 +117,4 @@ and the review of all directory records (0.001 core). Those were left.
 
 - A neighbor's scans for an excluded drone ignore a busy host.
 - Without `/proc/stat`, as on macOS, only the lag shows a busy host.
-- In the first 15 s, a drone of `large.yaml` sends 40 to 47% more control bytes than at f8f3d34d, and five times as many registrations.
+- A drone of `large.yaml` sends 19% more control bytes than at f8f3d34d, and counts ten times as many registrations. In the first 15 s it is about 40% more bytes.

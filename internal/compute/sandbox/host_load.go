@@ -8,8 +8,9 @@ import (
 
 const (
 	hostSampleInterval = 500 * time.Millisecond
-	// A host is busy if other programs take more than maxOtherShare of the processor time that this program leaves them.
-	maxOtherShare = 0.75
+	// A host is busy if other programs take more than maxOtherShare of the processor time that this program leaves them. Beyond half,
+	// further work already slows them, because it shares their caches, or the other hardware thread of their cores.
+	maxOtherShare = 0.5
 	// minOtherCores exceeds the error of a sample, which is all that this program leaves while it fills the processors itself.
 	minOtherCores = 0.2
 	// statTick is the unit of /proc/stat, USER_HZ.
