@@ -81,7 +81,7 @@ A private copy of the model made some of the drones' frames inaudible to other d
 | **Every frame** | **98.5%** | Two undelivered |
 
 **So 99% of the jobs and an urgent p99 of 1 s are out of reach even without interference between cells.** The p99 of about 110 urgent messages is the last of 2,500 recipients of a mayday.
-In the last row, 18 handhelds had no link to a drone for over 1.5 s, and seven for over 3 s. Their drones were at 2 to 5 dB, or they had never found one.
+In the last row, a handheld had no link to a drone for over 1.5 s in 18 cases, and for over 3 s in seven. Their drones were at 2 to 5 dB, or they had never found one.
 
 ### Who fails
 
@@ -99,7 +99,7 @@ Rate control retries at slower rates, so the first row has more of the bad momen
 
 ### What was built
 
-Seed 12002 ran for 30 s. Its channels are even, so it gains little. These builds also had a longer silence before a probe, which changed no counter and was dropped.
+Seed 12002 ran for 30 s, and gains little. These builds also had a longer silence before a probe, which changed no counter and was dropped.
 
 | Build | On time, seed 12001 | On time, seed 12002 | There: upload p50; message p99; handovers; failed joins |
 |---|---|---|---|
