@@ -150,6 +150,9 @@ func (c *Client) GetCondition() (limitations []string, err error) {
 // GetRole implements radio.Device.
 func (d *Device) GetRole() radio.Role { return d.role }
 
+// HasContentionWindows implements radio.Device. The interface is a mesh point.
+func (*Device) HasContentionWindows() bool { return false }
+
 // ListChannels implements radio.Device.
 func (d *Device) ListChannels() []radio.ChannelInfo {
 	return append([]radio.ChannelInfo(nil), d.channels...)

@@ -35,6 +35,8 @@ type Device interface {
 	// Configure applies settings, or returns an error and changes nothing. A change of Channel or WidthMHz
 	// discards the queued packets, and leaves the radio deaf and silent for a while.
 	Configure(settings Settings) error
+	// HasContentionWindows reports whether the driver applies Settings.Windows. Linux does so only on an access point.
+	HasContentionWindows() bool
 	// Survey returns the latest survey of the present channel, in whole milliseconds, and requests the next
 	// (NL80211_CMD_GET_SURVEY).
 	Survey() mesh.Channel

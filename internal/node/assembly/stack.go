@@ -66,7 +66,7 @@ func NewStack(config Config) (*Stack, error) {
 	if err := config.Tuning.Validate(); err != nil {
 		return nil, err
 	}
-	config.Devices = config.Tuning.WiFi.restrictDevices(config.Devices)
+	config.Devices = config.Tuning.WiFi.adaptDevices(config.Devices)
 	accessRadio, err := newAccessRadio(config.Environment.Self.ID, config.Devices, config.Tuning.WiFi)
 	if err != nil {
 		return nil, err

@@ -1,7 +1,5 @@
 package assembly
 
-import "github.com/vuhara/swarmnet/internal/net/radio"
-
 // WiFiTuning is the `tuning.wifi` key. It applies to the radios that a node configures itself.
 type WiFiTuning struct {
 	Handheld DeviceTuning `yaml:"handheld"`
@@ -29,23 +27,3 @@ type DeviceTuning struct {
 }
 
 const maxWindowSlots = 1023
-
-// defaultWindowDevice is a radio that keeps its driver's contention windows.
-type defaultWindowDevice struct{ radio.Device }
-
-// Configure implements radio.Device.
-func (d defaultWindowDevice) Configure(settings radio.Settings) error {
-	clear(settings.Windows[:])
-	return d.Device.Configure(settings)
-}
-
-// restrictDevices returns devices without the operations that t disables.
-func (t WiFiTuning) restrictDevices(devices []radio.Device) (restricted []radio.Device) {
-	if !t.DisableContentionWindows {
-		return devices
-	}
-	for _, device := range devices {
-		restricted = append(restricted, defaultWindowDevice{device})
-	}
-	return restricted
-}

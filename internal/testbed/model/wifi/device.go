@@ -64,6 +64,9 @@ func (t *tuning) listNumbers(c *hardware.Channel) []int {
 // GetRole implements radio.Device.
 func (d *device) GetRole() radio.Role { return d.role }
 
+// HasContentionWindows implements radio.Device.
+func (*device) HasContentionWindows() bool { return true }
+
 // ListChannels implements radio.Device.
 func (d *device) ListChannels() (channels []radio.ChannelInfo) {
 	d.renewRadarCheck()
