@@ -95,6 +95,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [A message window that counts load](message-window.md)
 - [Slowing ordinary messages, and not transmitting during the sync](message-throttle.md)
 - [One rule of flow control for messages](flow-control.md)
+- [The search for stable states of the flow window](recovery-search.md)
 - [Findings above ordinary messages](priority-of-findings.md)
 - [Deferring recovery work on a congested mesh](congestion-deferral.md)
 - [Fewer bytes on each hop of a message](lean-deliveries.md)

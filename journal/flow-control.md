@@ -9,6 +9,8 @@
 | A mesh that others keep 55% busy | The window stayed at two slots, or under one message a second |
 | A drone that leaves while a message waits there | Its sender stopped all ordinary messages for twice the reported wait, up to 60 s, whatever became of the link. I found that by reading, and `TestBacklogMovesToTheNextDroneWhenItsDroneLeaves` now covers it. The real-process run that had stalled passes at 16ae769d |
 
+[The recovery search](recovery-search.md) has since replaced how the paths' load moves the window.
+
 **Decision.** [One window on each drone](../docs/messages.md#flow-control), with a guaranteed rate as its floor, and credit toward senders and from recipients. The throttle's interval, its pacer, its three decays and the sender's batch rule are gone.
 The three resources still have a guaranteed rate each. The code did not shrink, because the recipient's credit is new. Each figure below is one run, unless it names several seeds, and other layers changed between some rows.
 

@@ -29,11 +29,11 @@ const interruptTimeout = time.Second
 // simulateOptions are the flags of the simulate command.
 type simulateOptions struct {
 	*scenarioFlags
-	outputDirectory, profilePath   string
-	seedCount                      uint64
-	workerCount                    int
-	printsLog, printsCounters      bool
-	isOverload, hasWiFi, isUpgrade bool
+	outputDirectory, profilePath               string
+	seedCount                                  uint64
+	workerCount                                int
+	printsLog, printsCounters                  bool
+	isOverload, isRecovery, hasWiFi, isUpgrade bool
 }
 
 func init() {
@@ -46,6 +46,7 @@ exactly repeatable from its seed.
 With SCENARIO it offers that scenario's load and events and prints the report of bench.
 Without it, it runs random fault trials on small swarms, one for each seed.
 With --overload each trial measures a swarm's capacity, exceeds it, and checks goodput and recovery.
+With --recovery each trial disturbs a loaded swarm on Wi-Fi, and checks that its latency returns.
 
 It exits with status 1 if a promise is broken.`,
 		Example: `  swarmnet simulate scenarios/crash.yaml --duration 30s
@@ -63,9 +64,10 @@ It exits with status 1 if a promise is broken.`,
 	flags.BoolVar(&options.isOverload, "overload", false, "run overload trials instead of fault trials")
 	flags.BoolVar(&options.hasWiFi, "wifi", false, "run the fault trials on the Wi-Fi model")
 	flags.BoolVar(&options.isUpgrade, "upgrade", false, "run the fault trials during a rolling upgrade to a release with other formats")
-	command.MarkFlagsMutuallyExclusive("overload", "wifi")
-	command.MarkFlagsMutuallyExclusive("overload", "upgrade")
-	flags.BoolVar(&options.printsLog, "log", false, "print every fault, client event and audit record of one fault trial, or the scenario of one overload trial")
+	flags.BoolVar(&options.isRecovery, "recovery", false, "run recovery trials instead of fault trials")
+	command.MarkFlagsMutuallyExclusive("overload", "recovery", "wifi")
+	command.MarkFlagsMutuallyExclusive("overload", "recovery", "upgrade")
+	flags.BoolVar(&options.printsLog, "log", false, "print every fault, client event and audit record of one fault trial, or the scenario of one overload or recovery trial")
 	flags.BoolVar(&options.printsCounters, "counters", false, "print the sum of the nodes' counters")
 	flags.StringVar(&options.profilePath, "cpu-profile", "", "file for a pprof CPU profile")
 	command.RunE = func(_ *cobra.Command, arguments []string) error { return options.runCommand(arguments) }
@@ -105,7 +107,7 @@ func (o *simulateOptions) runCommand(arguments []string) (err error) {
 func (o *simulateOptions) validate(hasScenario bool) error {
 	excluded, cause := []string{"out", "duration", "job-rate", "message-rate", "set"}, "needs a SCENARIO argument"
 	if hasScenario {
-		excluded, cause = []string{"seeds", "log", "overload", "wifi", "upgrade"}, "applies to random trials, which take no SCENARIO argument"
+		excluded, cause = []string{"seeds", "log", "overload", "recovery", "wifi", "upgrade"}, "applies to random trials, which take no SCENARIO argument"
 	}
 	for _, name := range excluded {
 		if o.command.Flags().Changed(name) {
@@ -165,11 +167,14 @@ func (o *simulateOptions) runTrials() error {
 			return simulator.RunUpgradeTrial(seed, log, o.hasWiFi)
 		}
 	}
-	if o.isOverload {
+	if o.isOverload || o.isRecovery {
 		debug.SetGCPercent(200)
-		replayFlags = []string{"--overload"}
+		runLoadTrial := overload.RunTrial
+		if replayFlags = []string{"--overload"}; o.isRecovery {
+			runLoadTrial, replayFlags = overload.RunRecoveryTrial, []string{"--recovery"}
+		}
 		runTrial = func(seed uint64, log io.Writer) simulator.TrialResult {
-			return overload.RunTrial(o.command.Context(), seed, log)
+			return runLoadTrial(o.command.Context(), seed, log)
 		}
 	}
 	observe := func(result simulator.TrialResult) {
@@ -185,7 +190,7 @@ func (o *simulateOptions) runTrials() error {
 		}
 	}
 	switch ctx := o.command.Context(); {
-	case o.printsLog && o.isOverload: // The output is a scenario file.
+	case o.printsLog && (o.isOverload || o.isRecovery): // The output is a scenario file.
 		result := runTrial(o.seed, output)
 		if err := output.Flush(); err != nil || len(result.Violations) == 0 {
 			return err

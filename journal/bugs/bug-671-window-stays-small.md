@@ -17,4 +17,4 @@
 
 **Tests.** `message.TestWindowWithABacklogReturnsToItsIdleSizeAfterACongestion` and `TestAnnouncedMessageIsNotOverdueAfterOneRoundTrip`.
 
-**Open.** No search for further stable states has been made.
+**Further states.** [A search](../recovery-search.md) found more, and replaced the rule for the paths.

@@ -17,6 +17,15 @@ func (r *Router) GetPathCost(id mesh.NodeID) float64 {
 	return float64(r.drone.routes.getDistance(id)) / hopDistance
 }
 
+// GetAnchorPathCost is GetPathCost for the drone at which handheld was last heard. It starts no lookup.
+func (r *Router) GetAnchorPathCost(handheld mesh.NodeID) (cost float64, isKnown bool) {
+	if r.drone == nil {
+		return 0, false
+	}
+	known := r.directory.getLocation(handheld)
+	return r.GetPathCost(known.getAnchor()), r.directory.isUsable(known)
+}
+
 // GetNextDrone returns the first hop of a drone's route to the drone id, or 0 if it has none. The routes to id form a tree.
 func (r *Router) GetNextDrone(id mesh.NodeID) mesh.NodeID {
 	if r.drone == nil || int(id) >= len(r.drone.routes.routes) || r.drone.routes.routes[id].via == nil {

@@ -24,22 +24,21 @@ type pendingSubmission struct {
 	// queuedAt is the Clock time at which its sender queued it.
 	queuedAt, arrivedAt time.Duration
 	isFromSharedChannel bool
-	isReported          bool // its sender knows that it waits
-	hasPriority         bool // it is a priority message, or the predecessor of one
+	isReported          bool     // its sender knows that it waits
+	slot                slotKind // that it may take; the predecessor of a priority message has that one's
 }
 
 // admissionQueue holds a drone's ordinary submissions until its flowWindow and their recipient's credit admit them.
 type admissionQueue struct {
-	waiting       map[string]*pendingSubmission                  // by item ID
-	senders       ordered.Map[mesh.NodeID, []*pendingSubmission] // the same, in turn
-	priority      ordered.Map[string, *pendingSubmission]        // those of waiting that have priority
-	priorityCount int                                            // of the admissions with a priority slot
-	waitingBytes  int
-	isBacklogged  bool // a submission of a sender without a lag had waited for its getReportDelay at the latest review
-	admitted      ordered.Map[ID, *admission]
-	recipients    ordered.Map[mesh.NodeID, *recipientCredit]
-	reviewTimer   timer.Timer
-	admitTimer    timer.Timer
+	waiting      map[string]*pendingSubmission                  // by item ID
+	senders      ordered.Map[mesh.NodeID, []*pendingSubmission] // the same, in turn
+	slots        [slotKindCount]slotPool
+	waitingBytes int
+	isBacklogged bool // a submission of a sender without a lag had waited for its getReportDelay at the latest review
+	admitted     ordered.Map[ID, *admission]
+	recipients   ordered.Map[mesh.NodeID, *recipientCredit]
+	reviewTimer  timer.Timer
+	admitTimer   timer.Timer
 }
 
 // admission lasts until the receipt or its timeout.
@@ -47,8 +46,8 @@ type admission struct {
 	recipient             mesh.NodeID // 0 if there are several
 	arrivedAt, admittedAt time.Duration
 	isInWindow            bool
-	hasPrioritySlot       bool // in place of isInWindow
-	isFromLaggingSender   bool // it counts in the window of laggingSenders too
+	slot                  slotKind // that it has in place of isInWindow
+	isFromLaggingSender   bool     // it counts in the window of laggingSenders too
 	isOverdue             bool
 	roundTripCount        int  // that its delivery takes
 	isReported            bool // see reportSlowCopy
@@ -67,15 +66,13 @@ func (c *Custodian) queueSubmission(s *pendingSubmission) {
 		c.reportSlowCopy(s.envelope.id)
 	case c.custody.CheckAdmission(s.item, len(s.item.Body)) != nil: // it gets a refusal
 		c.acceptSubmission(s)
-	case c.hasPrioritySlot(s) || len(q.waiting) == 0 && c.flow.getDelay(s.arrivedAt) == 0 && c.lagging.getDelay(sender, s.arrivedAt) == 0 && c.hasRecipientCredit(s):
+	case c.canTakeSlot(s) || len(q.waiting) == 0 && c.flow.getDelay(s.arrivedAt) == 0 && c.lagging.getDelay(sender, s.arrivedAt) == 0 && c.hasRecipientCredit(s):
 		c.admitSubmission(s)
 	case q.waitingBytes+len(s.item.Body) <= maxWaitingBytes:
 		c.Counters["message_submissions_waiting"]++
 		q.senders.Set(sender, append(q.senders.Get(sender), s))
 		q.waiting[s.item.ID], q.waitingBytes = s, q.waitingBytes+len(s.item.Body)
-		if s.hasPriority {
-			q.priority.Set(s.item.ID, s)
-		}
+		q.slots[s.slot].waiting.Set(s.item.ID, s)
 		c.timers.ScheduleWithin(&q.admitTimer, 0)
 	default:
 		c.cancelWait(s)
@@ -116,7 +113,7 @@ func (q *admissionQueue) removeWaiting(itemID string) {
 		return
 	}
 	delete(q.waiting, itemID)
-	q.priority.Delete(itemID)
+	q.slots[s.slot].waiting.Delete(itemID)
 	q.waitingBytes -= len(s.item.Body)
 	if rest := deleteElement(q.senders.Get(s.item.Origin), 0, s); len(rest) > 0 {
 		q.senders.Set(s.item.Origin, rest)
@@ -141,15 +138,16 @@ func (c *Custodian) admitSubmission(s *pendingSubmission) {
 		c.enterWindow(admitted, s)
 		c.queue.countAdmitted(s.item.Destination, 1)
 		for _, t := range c.held[id].tasks {
-			t.hasPriority = s.hasPriority
+			t.hasPriority = s.slot == slotPriority
 		}
 	}
 }
 
-// enterWindow charges admitted, which is the admission of s, to a priority slot or else to the window.
+// enterWindow charges admitted, which is the admission of s, to a slot or else to the window.
 func (c *Custodian) enterWindow(admitted *admission, s *pendingSubmission) {
-	if admitted.hasPrioritySlot = c.hasPrioritySlot(s); admitted.hasPrioritySlot {
-		c.queue.priorityCount++
+	if c.canTakeSlot(s) {
+		admitted.slot = s.slot
+		c.queue.slots[s.slot].usedCount++
 		return
 	}
 	admitted.isInWindow, admitted.isFromLaggingSender = true, c.lagging.hasSender(s.item.Origin)
@@ -176,7 +174,9 @@ func (c *Custodian) admitPredecessors(s *pendingSubmission) {
 	c.queue.removeWaiting(s.item.ID) // s may be an escalated form of it
 	for _, id := range s.item.Predecessors {
 		if earlier := c.queue.waiting[id]; earlier != nil {
-			earlier.hasPriority = earlier.hasPriority || s.hasPriority
+			if c.queue.removeWaiting(id); s.slot == slotPriority {
+				earlier.slot = slotPriority
+			}
 			c.admitSubmission(earlier)
 		}
 	}
@@ -184,7 +184,7 @@ func (c *Custodian) admitPredecessors(s *pendingSubmission) {
 
 // admitWaiting fills the window with one submission of each sender in turn.
 func (c *Custodian) admitWaiting() {
-	c.admitPriority()
+	c.admitToSlots()
 	q := &c.queue
 	for blockedCount := 0; blockedCount < q.senders.Len(); {
 		if delay := c.flow.getDelay(c.Clock.Now()); delay > 0 {
@@ -215,15 +215,22 @@ func (q *admissionQueue) takeTurn() []*pendingSubmission {
 }
 
 // leaveWindow takes the message of admitted out of the window, if it still counts there.
-func (c *Custodian) leaveWindow(admitted *admission) {
-	if admitted != nil && admitted.hasPrioritySlot {
-		admitted.hasPrioritySlot = false
-		c.queue.priorityCount--
+func (c *Custodian) leaveWindow(admitted *admission, isAnswered bool) {
+	if admitted != nil && admitted.slot != slotNone {
+		c.queue.slots[admitted.slot].usedCount--
+		admitted.slot = slotNone
 	}
 	if now := c.Clock.Now(); admitted != nil && admitted.isInWindow {
 		admitted.isInWindow = false
-		if c.flow.endMessage(now, now-admitted.admittedAt); admitted.isFromLaggingSender {
-			c.lagging.window.endMessage(now, now-admitted.admittedAt)
+		endMessage := func(w *flowWindow) {
+			if isAnswered {
+				w.endMessage(now, now-admitted.admittedAt)
+			} else {
+				w.dropMessage()
+			}
+		}
+		if endMessage(&c.flow); admitted.isFromLaggingSender {
+			endMessage(&c.lagging.window)
 		}
 	}
 	if len(c.queue.waiting) > 0 {
@@ -232,11 +239,11 @@ func (c *Custodian) leaveWindow(admitted *admission) {
 }
 
 // endAdmission ends that of the message id, if it has one.
-func (c *Custodian) endAdmission(id ID) {
+func (c *Custodian) endAdmission(id ID, isAnswered bool) {
 	if admitted := c.queue.admitted.Get(id); admitted != nil {
 		c.queue.admitted.Delete(id)
 		c.queue.countAdmitted(admitted.recipient, -1)
-		c.leaveWindow(admitted)
+		c.leaveWindow(admitted, isAnswered)
 	}
 }
 
@@ -250,7 +257,7 @@ func (c *Custodian) reviewFlow() {
 	q.expireCredits(now)
 	c.admitWaiting()
 	c.reviewWaiting(now)
-	if q.admitted.Len()+len(q.waiting)+q.recipients.Len()+len(c.lagging.laggedAt) > 0 || c.flow.limit != c.flow.getIdleLimit() {
+	if q.admitted.Len()+len(q.waiting)+q.recipients.Len()+len(c.lagging.laggedAt) > 0 || c.flow.limit != c.flow.getIdleLimit() || c.flow.getOpenShare() < 1 {
 		c.timers.ScheduleAfter(&q.reviewTimer, reviewInterval)
 	}
 }
@@ -269,7 +276,7 @@ func (c *Custodian) reviewAdmitted(now time.Duration) {
 		}
 		isAbsent := !h.hasReachableRecipient() && (h.isConfirmed() || h.postponed != nil)
 		if isAbsent || age > maxReportedWait || admitted.isOverdue && !c.arePathsCongested() {
-			if c.endAdmission(id); h.postponed != nil {
+			if c.endAdmission(id, false); h.postponed != nil {
 				h.createCopy()
 			}
 		}
@@ -278,12 +285,11 @@ func (c *Custodian) reviewAdmitted(now time.Duration) {
 
 // recordOverdue counts one overdue receipt of each recipient as a sign of congestion, since a collapsed path returns none.
 func (c *Custodian) recordOverdue(admitted *admission) {
-	const overdueLoad = 2
 	admitted.isOverdue = true
 	if known := c.queue.recipients.Get(admitted.recipient); admitted.isInWindow && !known.isOverdue {
 		known.isOverdue = true
 		c.Counters["message_flow_timeouts"]++
-		c.flow.recordPathLoad(c.Clock.Now(), overdueLoad, false)
+		c.flow.recordPathLoad(c.Clock.Now(), maxSampledLoad, pathFar)
 	}
 }
 

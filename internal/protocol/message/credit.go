@@ -34,7 +34,7 @@ func readCreditGrant(reader *wire.Reader) creditGrant {
 
 // getGrant divides two windows among the senders that wait, so that one is ready while the other is on its way.
 func (c *Custodian) getGrant(sender mesh.NodeID) creditGrant {
-	limit := c.flow.limit
+	limit := c.flow.getLimit(c.Clock.Now())
 	if c.lagging.hasSender(sender) {
 		limit = min(limit, c.lagging.window.limit)
 	}
@@ -73,6 +73,7 @@ func (s *sender) handleWait(drone mesh.NodeID, id ID, grant creditGrant) {
 		m.isWaitReported = false
 	default:
 		s.takeGrant(drone, grant)
+		s.resumeCustody()
 		s.uplink.waitedAt = s.Clock.Now()
 		s.beginWait(m)
 	}
@@ -93,16 +94,21 @@ func (s *sender) hasCredit(m *outgoing) bool {
 	if m.hasPriority {
 		credit += priorityCredit
 	}
-	if s.uplink.inFlightCount >= credit {
+	if s.uplink.inFlightCount-len(s.uplink.near.flights) >= credit {
 		s.Counters["message_throttled"]++
 		return false // the end of a flight resumes the submissions
 	}
-	// A collapsed access channel carries no report either.
-	if links := s.network.GetDroneLinks(); len(links) == 1 && links[0].Hold > 0 && s.network.HasUnacknowledged(links[0].Peer.ID, mesh.ClassMessage, s.Clock.Now()-maxPathTimeout/2) {
-		s.timers.ScheduleWithin(&s.uplink.timer, progressInterval)
-		return false
-	}
 	return true
+}
+
+// isAccessCollapsed reports that the only link, on a contended channel, has long had no acknowledgement. It then carries no report either.
+func (s *sender) isAccessCollapsed() bool {
+	links := s.network.GetDroneLinks()
+	isCollapsed := len(links) == 1 && links[0].Hold > 0 && s.network.HasUnacknowledged(links[0].Peer.ID, mesh.ClassMessage, s.Clock.Now()-maxPathTimeout/2)
+	if isCollapsed {
+		s.timers.ScheduleWithin(&s.uplink.timer, progressInterval)
+	}
+	return isCollapsed
 }
 
 // recipientCredit is a drone's knowledge of one recipient.
@@ -135,13 +141,12 @@ func (q *admissionQueue) expireCredits(now time.Duration) {
 
 func (c *Custodian) hasRecipientCredit(s *pendingSubmission) bool {
 	known := c.queue.recipients.Get(s.item.Destination)
-	return known == nil || known.credit == 0 || known.admittedCount < known.credit || s.hasPriority && known.admittedCount < known.credit+priorityRecipientCredit
+	return known == nil || known.credit == 0 || known.admittedCount < known.credit || s.slot == slotPriority && known.admittedCount < known.credit+priorityRecipientCredit
 }
 
 // handleFeedback takes that of a receipt. A credit lapses with the receipts, so that the messages to a recipient that has left get stored.
 func (c *Custodian) handleFeedback(recipient mesh.NodeID, received deliveryFeedback) {
-	_, isLinked := c.network.GetLink(recipient)
-	c.flow.recordPathLoad(c.Clock.Now(), received.pathLoad, isLinked)
+	c.flow.recordPathLoad(c.Clock.Now(), received.pathLoad, c.classifyPath(recipient))
 	if known := c.queue.recipients.Get(recipient); known != nil {
 		known.isOverdue = false
 		known.credit, known.expiresAt = received.credit, c.Clock.Now()+max(c.getTimeout(), time.Second)

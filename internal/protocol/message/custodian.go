@@ -175,13 +175,18 @@ func (c *Custodian) handleSubmit(sender mesh.NodeID, reader *wire.Reader) {
 	}
 	submitted := &pendingSubmission{
 		envelope: e, item: &item, queuedAt: c.Clock.Now() - min(waitTime, maxOfferAge), arrivedAt: c.Clock.Now(),
-		isFromSharedChannel: flags&submitIsShared != 0, isReported: flags&submitExpectsWait != 0, hasPriority: flags&submitHasPriority != 0,
+		isFromSharedChannel: flags&submitIsShared != 0, isReported: flags&submitExpectsWait != 0,
 	}
 	if e.urgent {
 		c.acceptSubmission(submitted)
 		return
 	}
 	c.sampleResources(submitted, senderLag)
+	if flags&submitHasPriority != 0 {
+		submitted.slot = slotPriority
+	} else if c.isNear(submitted) {
+		submitted.slot = slotNear
+	}
 	c.queueSubmission(submitted)
 }
 

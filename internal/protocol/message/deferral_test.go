@@ -91,14 +91,16 @@ func TestRetryOfAPushStartsNoStreamCheck(t *testing.T) {
 	require.Zero(t, s.handhelds[1].Environment.Counters["message_mark_queries"])
 }
 
-func TestOldBacklogYieldsOnlyOnANarrowMesh(t *testing.T) {
+func TestOldBacklogYieldsOnlyOnANarrowMeshWithWaitingJobs(t *testing.T) {
 	for _, isNarrow := range []bool{false, true} {
-		w := newFlowWindow(0)
-		w.isNarrow = isNarrow
-		for range 50 {
-			w.recordAge(time.Minute)
-			w.recordPathLoad(0, 0.7, false)
+		for _, pressure := range []float64{0, 1} {
+			w := newFlowWindow(0)
+			w.isShared, w.isNarrow = true, isNarrow
+			for range 50 {
+				w.recordJobPressure(pressure, time.Minute)
+				w.recordPathLoad(0, 0.7, pathFar)
+			}
+			require.Equal(t, isNarrow && pressure > 0, w.getPathLoad() > 1)
 		}
-		require.Equal(t, isNarrow, w.getPathLoad() > 1)
 	}
 }

@@ -44,7 +44,7 @@ func TestCongestedResourceLeavesItsGuaranteedRateAtAnyRoundTrip(t *testing.T) {
 				sample := func() {
 					w.recordCost(congested, w.now, 1/rate)
 					if congested == resourcePaths {
-						w.recordPathLoad(w.now, 2, false)
+						w.recordPathLoad(w.now, 2, pathFar)
 					} else {
 						w.congestedAt[congested] = w.now
 					}
@@ -68,7 +68,7 @@ func TestWindowGrowsGraduallyAfterALag(t *testing.T) {
 func TestWindowSettlesAtTheCapacityOfItsPaths(t *testing.T) {
 	const roundTrip, capacityCount = time.Second, 200.0
 	w := &backloggedWindow{flowWindow: newFlowWindow(0)}
-	sample := func() { w.recordPathLoad(w.now, float64(w.usedCount)/capacityCount, false) }
+	sample := func() { w.recordPathLoad(w.now, float64(w.usedCount)/capacityCount, pathFar) }
 	w.measureRate(15*time.Second, roundTrip, sample)
 	require.InEpsilon(t, capacityCount, w.measureRate(time.Minute, roundTrip, sample), 0.15)
 }
@@ -84,7 +84,7 @@ func TestCongestedRadioDoesNotOpenTheWindowToANarrowMesh(t *testing.T) {
 
 func TestOutdatedPathLoadCannotCloseTheWindow(t *testing.T) {
 	w := &backloggedWindow{flowWindow: newFlowWindow(0)}
-	w.relayedLoad = 2
+	w.means[pathFar].load, w.smoothedLoad = 2, 2
 	w.measureRate(time.Minute, time.Second, func() {})
 	require.Positive(t, w.measureRate(10*time.Second, time.Second, func() {}))
 }

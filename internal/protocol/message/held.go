@@ -167,7 +167,7 @@ func (h *heldMessage) handleConfirmed(confirmed *custody.Copy) {
 		}
 	}
 	if c := h.custodian; c.getPath().heldDelay == 0 { // elsewhere only a receipt shows that the shared channel is free again
-		c.leaveWindow(c.queue.admitted.Get(h.id))
+		c.leaveWindow(c.queue.admitted.Get(h.id), true)
 	}
 	if h.isSenderWaiting {
 		h.custodian.timers.ScheduleAfter(&h.reportTimer, 0)
@@ -203,7 +203,7 @@ func (h *heldMessage) dropMessage() {
 	c.timers.Cancel(&h.reportTimer)
 	h.cancelThirdCopyNotice()
 	h.postponed = nil
-	c.endAdmission(h.id)
+	c.endAdmission(h.id, true)
 	delete(c.held, h.id)
 	h.countDeliveries(-len(h.tasks))
 }

@@ -31,6 +31,8 @@ type Topology interface {
 	// IsCutOff reports whether handheld was last heard by a drone to which there is no path now.
 	IsCutOff(handheld mesh.NodeID) bool
 	GetLastPosition(handheld mesh.NodeID) (geo.Point, bool)
+	// GetAnchorPathCost returns the length of the path to the drone of handheld, in perfect hops.
+	GetAnchorPathCost(handheld mesh.NodeID) (cost float64, isKnown bool)
 	GetDirectorySize() (droneCount, handheldCount int)
 }
 

@@ -19,7 +19,8 @@ const (
 	// priorityRecipientCredit is the same for the credit of a recipient.
 	priorityRecipientCredit = 4
 	// priorityBackupDelay is how long a sender waits for the receipt of a command post before it delivers the message itself.
-	priorityBackupDelay = 1500 * time.Millisecond
+	// It does so priorityBackupCount times, at intervals that double.
+	priorityBackupDelay, priorityBackupCount = 1500 * time.Millisecond, 3
 )
 
 // hasPriorityBudget reports whether sizeBytes fit into the node's budget for priority messages in mesh.ClassUrgent.
@@ -48,7 +49,7 @@ func (s *sender) startPriority(m *outgoing) {
 		return
 	}
 	s.raisePriority(m)
-	id, backupTimer := m.id, &timer.Timer{}
+	id, backupTimer, attemptCount := m.id, &timer.Timer{}, 0
 	backupTimer.Fire = func() {
 		switch open := s.findOpen(id); {
 		case open == nil:
@@ -56,6 +57,9 @@ func (s *sender) startPriority(m *outgoing) {
 			s.timers.ScheduleAfter(backupTimer, priorityBackupDelay)
 		default:
 			s.deliverToPosts(open)
+			if attemptCount++; attemptCount < priorityBackupCount {
+				s.timers.ScheduleAfter(backupTimer, priorityBackupDelay<<attemptCount)
+			}
 		}
 	}
 	s.timers.ScheduleAfter(backupTimer, priorityBackupDelay)
@@ -94,16 +98,16 @@ func (s *sender) enqueueSubmission(m *outgoing) {
 func (s *sender) deliverToPosts(m *outgoing) {
 	sizeBytes := 0
 	for _, l := range m.links {
-		if !s.isCommandPost(l.recipient) {
+		if !s.isCommandPost(l.recipient) || l.recipient == s.Self.ID {
 			continue
 		}
-		for earlier := l; earlier != nil && !earlier.hasPriority; earlier = earlier.previous {
+		for earlier := l; earlier != nil; earlier = earlier.previous {
 			if sizeBytes += earlier.sizeBytes + summaryBytes; !s.hasPriorityBudget(sizeBytes) {
 				return
 			}
 		}
-		for earlier := l; earlier != nil && !earlier.hasPriority; earlier = earlier.previous {
-			earlier.hasPriority = true
+		for earlier := l; earlier != nil; earlier = earlier.previous {
+			earlier.hasPriority, earlier.isBackup = true, true // isBackup makes takeResponsibility restart the attempts
 			earlier.takeResponsibility(0)
 		}
 	}
@@ -112,21 +116,4 @@ func (s *sender) deliverToPosts(m *outgoing) {
 func (p *port) isCommandPost(id mesh.NodeID) bool {
 	certificate, _ := p.keyring.GetCertificate(id)
 	return certificate.Role == identity.RoleCommandPost
-}
-
-// hasPrioritySlot reports whether s may start outside the window. A drone has as many such slots as its idle window has.
-func (c *Custodian) hasPrioritySlot(s *pendingSubmission) bool {
-	return s.hasPriority && float64(c.queue.priorityCount) < c.flow.getIdleLimit() && c.hasRecipientCredit(s)
-}
-
-// admitPriority admits the waiting priority submissions for which there is a slot.
-func (c *Custodian) admitPriority() {
-	for _, s := range c.queue.priority.All() {
-		if float64(c.queue.priorityCount) >= c.flow.getIdleLimit() {
-			return
-		}
-		if c.hasPrioritySlot(s) {
-			c.admitSubmission(s)
-		}
-	}
 }

@@ -35,7 +35,7 @@ func TestPriorityMessagePassesAClosedWindowInItsSendersOrder(t *testing.T) {
 	require.Less(t, len(s.readBodies(floodSenderCount)), 1200, "the other streams still wait")
 	s.pathLoad = 0
 	s.waitUntilIdle()
-	require.Zero(t, s.drones[0].queue.priorityCount+s.drones[0].queue.priority.Len()+s.drones[0].flow.usedCount)
+	require.Zero(t, s.drones[0].queue.slots[slotPriority].usedCount+s.drones[0].queue.slots[slotPriority].waiting.Len()+s.drones[0].flow.usedCount)
 }
 
 func TestPriorityMessagePassesTheOrdinaryQueuesOfTheLinks(t *testing.T) {
@@ -79,9 +79,16 @@ func TestSenderDeliversAPriorityMessageToThePostWithoutItsDrone(t *testing.T) {
 	s.waitForRun(0)
 	flags, sender := byte(mesh.StatusIsCongested), s.handhelds[0].sender
 	sender.network = advertisingNetwork{sender.network, &flags}
-	s.Filter = func(d harness.Datagram) bool { return getKind(d) != kindSubmit }
-	s.sendText(0, "text", 2)
-	s.sendFinding(0, "finding", 1, 2)
-	s.RunUntil(priorityBackupDelay+time.Second/2, func() bool { return slices.Contains(s.readBodies(2), "finding") })
-	require.Equal(t, []string{"text", "finding"}, s.readBodies(2))
+	var expected []string
+	for _, delay := range []time.Duration{priorityBackupDelay, 3 * priorityBackupDelay} { // the second finding's first delivery is lost
+		passedAt, finding := s.Now()+delay-time.Second/2, fmt.Sprint("finding ", delay)
+		s.Filter = func(d harness.Datagram) bool { return getKind(d) != kindSubmit && s.Now() > passedAt }
+		s.sendText(0, "text", 2)
+		s.sendFinding(0, finding, 1, 2)
+		s.RunUntil(delay+time.Second/2, func() bool { return slices.Contains(s.readBodies(2), finding) })
+		expected = append(expected, "text", finding)
+		require.Equal(t, expected, s.readBodies(2))
+		s.Filter = nil
+		s.waitUntilIdle()
+	}
 }

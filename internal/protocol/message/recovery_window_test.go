@@ -15,10 +15,10 @@ func TestWindowWithABacklogReturnsToItsIdleSizeAfterACongestion(t *testing.T) {
 	const roundTrip = 4 * time.Second
 	w := &backloggedWindow{flowWindow: newFlowWindow(0)}
 	w.isNarrow, w.costSeconds[resourcePaths] = true, 20
-	w.measureRate(time.Minute, roundTrip, func() { w.recordPathLoad(w.now, 2, false) })
-	require.Less(t, w.limit, 2.0)
-	w.measureRate(3*congestionMemory, roundTrip, func() { w.recordPathLoad(w.now, 0.8, false) })
-	require.GreaterOrEqual(t, w.limit, w.getIdleLimit())
+	w.measureRate(time.Minute, roundTrip, func() { w.recordPathLoad(w.now, 2, pathFar) })
+	require.Less(t, w.getLimit(w.now), 2.0)
+	w.measureRate(3*congestionMemory, roundTrip, func() { w.recordPathLoad(w.now, 0.8, pathFar) })
+	require.GreaterOrEqual(t, w.getLimit(w.now), w.getIdleLimit())
 }
 
 func TestAnnouncedMessageIsNotOverdueAfterOneRoundTrip(t *testing.T) {

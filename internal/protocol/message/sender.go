@@ -140,12 +140,15 @@ func (s *sender) handleProgress(drone mesh.NodeID, progress report) {
 		return
 	}
 	s.adoptFeedbackTimeout(drone, progress.feedbackTimeout)
-	s.takeGrant(drone, progress.grant)
+	if s.takeGrant(drone, progress.grant); !m.isUrgent {
+		s.resumeCustody()
+	}
 	if progress.partner.IsDrone() && progress.partner != drone && m.state == Queued && m.submissionState != submissionHeld {
 		s.handleAcknowledgement(m, drone, progress.partner)
 	}
 	for _, l := range slices.Clone(m.links) {
 		if progress.delivered.Has(l.index) {
+			s.recordReceiptTime(m)
 			l.finish(true)
 		}
 	}

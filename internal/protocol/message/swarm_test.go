@@ -31,6 +31,7 @@ type swarm struct {
 	custodyTuning custody.Tuning
 	drones        []*testDrone
 	handhelds     []*testHandheld
+	nearHandhelds []mesh.NodeID          // to which the routers report a short path
 	isReachable   func(mesh.NodeID) bool // what the drones' routers report; nil means true
 }
 
@@ -90,6 +91,10 @@ type unknownTopology struct{ swarm *swarm }
 
 func (t unknownTopology) IsReachable(id mesh.NodeID) bool {
 	return t.swarm.isReachable == nil || t.swarm.isReachable(id)
+}
+
+func (t unknownTopology) GetAnchorPathCost(id mesh.NodeID) (float64, bool) {
+	return 0, slices.Contains(t.swarm.nearHandhelds, id)
 }
 
 func (unknownTopology) IsCutOff(mesh.NodeID) bool                     { return false }

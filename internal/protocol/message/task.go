@@ -138,7 +138,7 @@ func (t *task) tryPush(rank int, isSilent bool) bool {
 	target := t.destination
 	isEligible := t.attemptCount == 0 || t.attemptCount == 1 && rank == 0 && (t.isUrgent || t.pushedAt != 0 && target.getPath().heldDelay > 0 && target.Self.ID.IsDrone() && !target.arePathsCongested())
 	if isSilent {
-		isEligible = t.attemptCount == 0 && t.isUrgent && rank < urgentPushRank
+		isEligible = t.attemptCount == 0 && (t.isUrgent || t.hasPriority && target.Self.ID.IsHandheld()) && rank < urgentPushRank
 	}
 	t.endPush()
 	if !isEligible || t.isBackup || t.sizeBytes > maxPushBytes || target.pushedBytes+t.sizeBytes > pushWindowBytes {

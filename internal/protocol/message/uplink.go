@@ -27,7 +27,9 @@ type uplink struct {
 	ordinary, urgent submissionQueue
 	timer            timer.Timer
 	senderCredit
-	refusedUntil time.Duration // refusalLifetime after a drone last had no capacity for an urgent submission
+	near               nearRecipients
+	hasBypassedCustody bool          // see resumeCustody
+	refusedUntil       time.Duration // refusalLifetime after a drone last had no capacity for an urgent submission
 }
 
 type submissionQueue struct {
@@ -80,6 +82,7 @@ func (s *sender) setSubmissionState(m *outgoing, state submissionState) {
 		m.queue.endFlight(m.flight)
 		if m.queue == &s.uplink.ordinary {
 			s.uplink.inFlightCount, m.isWaitReported = s.uplink.inFlightCount-1, false
+			s.uplink.near.flights = slices.DeleteFunc(s.uplink.near.flights, func(other *outgoing) bool { return other == m })
 		}
 		if m.queue.waiting.Len() > 0 {
 			s.timers.ScheduleWithin(&s.uplink.timer, 0)
@@ -150,12 +153,19 @@ func (s *sender) submitWaiting() {
 				s.timers.ScheduleWithin(&s.uplink.timer, mesh.TickInterval)
 				break
 			}
-			if !m.isUrgent && !s.hasCredit(m) {
+			isNear := !m.isUrgent && !s.hasCredit(m)
+			if isNear {
+				m = s.findNearSubmission(&queue.waiting)
+			}
+			if m == nil || !m.isUrgent && s.isAccessCollapsed() {
 				break
 			}
 			if !s.submitMessage(m) {
 				s.timers.ScheduleWithin(&s.uplink.timer, maxBurstAirtime)
 				break
+			}
+			if isNear && m.submissionState == submissionInFlight {
+				s.uplink.near.flights = append(s.uplink.near.flights, m)
 			}
 		}
 	}
@@ -306,7 +316,7 @@ func (s *sender) failSubmission(m *outgoing, delay time.Duration) {
 	isCongested := waitAge < congestionMemory || m.failureCount == m.timeoutCount &&
 		(s.Deferral > 0 || m.allowsPostponement && waitAge < 2*maxReportedWait || s.getPath().heldDelay > 0 && m.timeoutCount <= contendedTimeoutCount)
 	if linkCount := len(s.network.GetDroneLinks()); linkCount > 0 && m.failureCount >= min(2, linkCount) && !isCongested {
-		s.deliverWithoutCustody(m)
+		s.deliverWithoutCustody(m, s.getBypassDelay(m))
 	}
 }
 
@@ -319,20 +329,20 @@ func (s *sender) blockSuccessors(m *outgoing) {
 	}
 }
 
-// deliverWithoutCustody makes the sender responsible for m and its successors, while their submission goes on.
-func (s *sender) deliverWithoutCustody(m *outgoing) {
+// deliverWithoutCustody makes the sender responsible for m and its successors after delay, while their submission goes on.
+func (s *sender) deliverWithoutCustody(m *outgoing, delay time.Duration) {
 	if m.isCustodyUnavailable {
 		return
 	}
-	m.isCustodyUnavailable = true
+	m.isCustodyUnavailable, s.uplink.hasBypassedCustody = true, true
 	for _, l := range m.links {
-		l.takeResponsibility(0)
+		l.takeResponsibility(delay)
 	}
 	if m.countUndelivered() == 0 {
 		s.timers.ScheduleAfter(&m.progressTimer, 0)
 	}
 	for _, later := range m.listSuccessors() {
-		s.deliverWithoutCustody(later)
+		s.deliverWithoutCustody(later, delay)
 	}
 }
 

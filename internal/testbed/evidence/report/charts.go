@@ -11,6 +11,9 @@ import (
 // maxPointCount bounds the points of a series; a longer run gets wider intervals.
 const maxPointCount = 300
 
+// The titles of the charts that the recovery trials read.
+const JobRateTitle, MessageLatencyTitle = "Jobs per second", "Message latency (ms)"
+
 // Chart is a set of series over the time of the load.
 type Chart struct {
 	Title     string   `json:"title"`
@@ -106,10 +109,10 @@ func (b *builder) buildCharts() []Chart {
 	}
 	charts := []Chart{
 		newChart("Job latency (ms)", percentileNames, func(i *interval) []Figure { return getPercentiles(i.jobs) }),
-		newChart("Jobs per second", []string{"on time", "refused", "failed, late or missing"}, func(i *interval) []Figure {
+		newChart(JobRateTitle, []string{"on time", "refused", "failed, late or missing"}, func(i *interval) []Figure {
 			return []Figure{getFraction(i.onTime, widthS), getFraction(i.refused, widthS), getFraction(i.failed, widthS)}
 		}),
-		newChart("Message latency (ms)", percentileNames, func(i *interval) []Figure { return getPercentiles(i.messages) }),
+		newChart(MessageLatencyTitle, percentileNames, func(i *interval) []Figure { return getPercentiles(i.messages) }),
 		newChart("Messages per second", []string{"delivered", "rejected or undelivered"}, func(i *interval) []Figure {
 			return []Figure{getFraction(len(i.messages)-i.dropped, widthS), getFraction(i.dropped, widthS)}
 		}),

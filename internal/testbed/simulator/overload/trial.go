@@ -9,7 +9,6 @@ import (
 
 	"go.yaml.in/yaml/v4"
 
-	"github.com/vuhara/swarmnet/internal/testbed/evidence/checker"
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/report"
 	"github.com/vuhara/swarmnet/internal/testbed/model/scenario"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator"
@@ -184,12 +183,7 @@ func (t *trial) checkOverload(outcome *report.Report) (violations []string) {
 		violations = append(violations, fmt.Sprintf("goodput: %v jobs/s were on time during the overload; expected %.0f%% of the swarm's best, %.1f",
 			goodput, 100*requiredGoodputShare, t.bestGoodput))
 	}
-	for _, violation := range outcome.Violations {
-		if violation.Promise != checker.P5 {
-			violations = append(violations, violation.Promise+": "+violation.Detail)
-		}
-	}
-	return violations
+	return append(violations, listSafetyViolations(outcome)...)
 }
 
 // checkRecovery does not count the misses that also occur without the overload, such as those of a
