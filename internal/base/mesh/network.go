@@ -93,6 +93,8 @@ type Link struct {
 	// NarrowBusyShare is the part of the recent time in which this drone has sensed a carrier on a mesh channel of 20 MHz, whichever
 	// radio the link takes. It is 0 on any other mesh, and on an access link.
 	NarrowBusyShare float64
+	// SwarmLoad is the least load of a link between drones in a large swarm on a shared mesh, whichever radio it takes. It is otherwise 0.
+	SwarmLoad float64
 	// ReachableDroneCount is the number of drones that a neighboring drone reaches, with itself.
 	ReachableDroneCount int
 	// Timeout bounds the time from sending a ClassUrgent datagram to the neighbor's immediate answer,

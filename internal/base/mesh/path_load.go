@@ -21,7 +21,7 @@ func (l *Link) GetLoad() float64 {
 	if l.NarrowBusyShare > 0 {
 		busyShare *= 1 + narrowBusyExcess*min(float64(l.ReachableDroneCount)/narrowDroneCount, 1)
 	}
-	return max(GetWaitLoad(l.QueueDelay-l.Hold, l.Hold), (busyShare-minBusyShare)/(maxBusyShare-minBusyShare))
+	return max(l.SwarmLoad, GetWaitLoad(l.QueueDelay-l.Hold, l.Hold), (busyShare-minBusyShare)/(maxBusyShare-minBusyShare))
 }
 
 // GetWaitLoad returns the load of a link whose datagrams wait for wait beyond hold.

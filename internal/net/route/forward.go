@@ -260,6 +260,7 @@ func getHoldShare(pathDistance, detourCount int) float64 {
 func (f *forwarder) raisePathLoad(payload []byte, next *neighbor, now time.Duration) {
 	if last := len(payload) - 1; last >= 0 {
 		described := next.link.Describe(now)
+		described.SwarmLoad = f.neighbors.getSwarmLoad(next)
 		if f.directory != nil && next.id.IsDrone() && f.IsInBroadcastBurst() {
 			described.BusyShare += burstReserveShare
 		}

@@ -12,12 +12,22 @@ func (n *neighbor) describeLink(now time.Duration) mesh.Link {
 	return description
 }
 
+// getSwarmLoad returns mesh.Link.SwarmLoad. Only a drone has isShared.
+func (t *neighborTable) getSwarmLoad(n *neighbor) float64 {
+	if !t.isShared || !n.id.IsDrone() {
+		return 0
+	}
+	return mesh.GetSwarmLoad(t.layer.GetBroadcastBusyShare(), n.reachableCount)
+}
+
 // GetDroneLinks implements mesh.Network.
 func (t *neighborTable) GetDroneLinks() []mesh.Link {
 	if now := t.environment.Clock.Now(); len(t.droneLinks) == 0 || t.droneLinksTime != now {
 		t.droneLinks, t.droneLinksTime = t.droneLinks[:0], now
 		for _, n := range t.drones {
-			t.droneLinks = append(t.droneLinks, n.describeLink(now))
+			description := n.describeLink(now)
+			description.SwarmLoad = t.getSwarmLoad(n)
+			t.droneLinks = append(t.droneLinks, description)
 		}
 	}
 	return t.droneLinks

@@ -62,7 +62,7 @@ func (s *sender) startPriority(m *outgoing) {
 			}
 		}
 	}
-	s.timers.ScheduleAfter(backupTimer, priorityBackupDelay)
+	s.timers.ScheduleAfter(backupTimer, s.stretchTimeout(priorityBackupDelay))
 }
 
 // raisePriority gives priority to m, and to every message that must be submitted before it.

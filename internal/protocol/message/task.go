@@ -157,7 +157,7 @@ func (t *task) transmitMessage(isUrgent bool) {
 	target, e := t.destination, t.payload.getEnvelope()
 	if e != nil {
 		target.Counters["message_transmissions"]++
-		target.sendDatagram(target.id, isUrgent || t.hasPriority && target.takePriorityBudget(target.id, t.sizeBytes), e.appendDelivery(target.addFeedbackTimeout(t.payload.getOffer()).appendTo(target.beginDatagram(kindDeliver)), target.id).Byte(0))
+		target.sendDatagram(target.id, isUrgent || t.hasPriority && target.allowsUrgentClass(target.id) && target.takePriorityBudget(target.id, t.sizeBytes), e.appendDelivery(target.addFeedbackTimeout(t.payload.getOffer()).appendTo(target.beginDatagram(kindDeliver)), target.id).Byte(0))
 	}
 	t.recordAttempt()
 }
@@ -167,6 +167,9 @@ func (t *task) getTimeout() time.Duration {
 	timeout := t.destination.getTimeout()
 	if t.isUrgent {
 		timeout = t.destination.getUrgentTimeout()
+	}
+	if t.isUrgent && !t.isMayday {
+		timeout = t.destination.stretchTimeout(timeout)
 	}
 	return timeout + (typicalHopCount+1)*t.destination.getPath().GetAirtime(t.sizeBytes)
 }

@@ -136,7 +136,7 @@ func (n *network) GetLink(neighbor mesh.NodeID) (mesh.Link, bool) {
 		Peer: peer.Environment.Self, Position: peer.Position,
 		BytesPerSecond: linkBytesPerSecond, Status: peer.network.status,
 		GrantedBytesPerSecond: linkBytesPerSecond, RadioBytesPerSecond: 3 * linkBytesPerSecond, RoundTrip: 10 * time.Millisecond, Timeout: 60 * time.Millisecond, UpTime: -mesh.Never,
-		AnsweredTime: n.node.Environment.Clock.Now(), Hold: world.Hold, QueueDelay: world.Hold + world.ChannelWait,
+		AnsweredTime: n.node.Environment.Clock.Now(), Hold: world.Hold, QueueDelay: world.Hold + world.ChannelWait, ReachableDroneCount: world.ReachableDroneCount,
 	}, true
 }
 

@@ -24,6 +24,8 @@ type World struct {
 	// Hold, if positive, makes the links report a shared channel with that mesh.Link.Hold. Their QueueDelay is longer by
 	// ChannelWait. Neither delays a datagram.
 	Hold, ChannelWait time.Duration
+	// ReachableDroneCount is what the links report as mesh.Link.ReachableDroneCount.
+	ReachableDroneCount int
 	// IsInBroadcastBurst is the result of mesh.Network.IsInBroadcastBurst on every node.
 	IsInBroadcastBurst bool
 	SyncLatency        time.Duration
