@@ -11,6 +11,9 @@
 **Options.** Correcting the documents would have kept ground tests as they were. But after each battery swap, the crew would still wait for `handed over` in vain, and a spare that is switched off again
 would take copies with it. A drone that has not heard its autopilot still works, because a broken cable must not remove it from the swarm.
 
+**A regression,** found by an independent check: an autopilot that fell silent between its boot and the arming left its drone in the hand-over for the whole flight.
+"Not yet armed" now needs a current heartbeat. A landing still outlasts the silence, because a battery swap causes one. `TestAutopilotThatFallsSilentBeforeTheFirstArmingEndsTheHandOver` shows both.
+
 **Cost.** A swarm that is entirely on the ground stores nothing without the setting.
 
 **Tests.** `TestDisarmingStartsAHandOverUntilTheNextArming`, `TestRevokedDroneShowsAFault`, `TestJSONOutputHasNoControlCharacters` and `safejson`'s. The heartbeats of the tests' flying drones now say "armed".

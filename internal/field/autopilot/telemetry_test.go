@@ -193,3 +193,20 @@ func TestDisarmingStartsAHandOverUntilTheNextArming(t *testing.T) {
 		require.Equal(t, []string{"", firstReason, "", "landed and disarmed", "landed and disarmed", ""}, reasons)
 	}
 }
+
+func TestAutopilotThatFallsSilentBeforeTheFirstArmingEndsTheHandOver(t *testing.T) {
+	armed, disarmed := makeCopterHeartbeat(5), makeCopterHeartbeat(5)
+	disarmed.BaseMode = 0
+	f := newFixture(testOrigin)
+	f.receiveMessages(disarmed)
+	f.now += staleTimeout - 1
+	require.Equal(t, "not yet armed", f.GetHandOverReason())
+	f.now++
+	require.Empty(t, f.GetHandOverReason(), "the aircraft may have been armed since its last heartbeat")
+	f.receiveMessages(disarmed)
+	require.Equal(t, "not yet armed", f.GetHandOverReason())
+
+	f.receiveMessages(armed, disarmed)
+	f.now += staleTimeout
+	require.Equal(t, "landed and disarmed", f.GetHandOverReason(), "a battery swap silences the autopilot")
+}

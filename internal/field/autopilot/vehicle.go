@@ -204,7 +204,7 @@ func (v *Vehicle) GetHandOverReason() string {
 		return "return or landing item of the mission"
 	case v.hasLanded:
 		return "landed and disarmed"
-	case v.systemID != 0 && !v.isArmed && !v.config.IsGroundTest:
+	case v.IsConnected() && !v.isArmed && !v.config.IsGroundTest: // a silent autopilot may have been armed since
 		return "not yet armed"
 	}
 	return ""
