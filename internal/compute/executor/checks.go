@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sys/cpu"
 
-	"github.com/vuhara/swarmnet/internal/base/version"
 	"github.com/vuhara/swarmnet/internal/compute/person"
 	"github.com/vuhara/swarmnet/internal/compute/rowstream"
 	"github.com/vuhara/swarmnet/internal/compute/workmodel"
@@ -24,7 +23,7 @@ type Checks struct{}
 // GetBuildID includes the processor's features. The networks compute the same bits everywhere, but the floating-point
 // expressions behind them round differently with fused multiply-add.
 func (Checks) GetBuildID() uint64 {
-	return job.ComputeDigest(fmt.Append(nil, version.Get(), runtime.Version(), runtime.GOARCH, cpu.X86.HasFMA, uint64(knownOutputDigest)))
+	return job.ComputeDigest(fmt.Append(nil, getProgramIdentity(), runtime.Version(), runtime.GOARCH, cpu.X86.HasFMA, uint64(knownOutputDigest)))
 }
 
 // IsRepeatable is false for an external command, which need not be deterministic.
