@@ -58,18 +58,29 @@ section and at 9448f2a8. With it, 44 machines near saturation still did 46% of t
 | A second scan process under `SCHED_IDLE` | Not built. It would not yield to another control group, its memory would need known images of its own, and a starved piece would hold its core of the schedule |
 | Pressure stall information | Not built. It covers all processors, whatever the affinity, and a kernel may lack it |
 | No repeat at all on a busy host | It would undo [634](bug-634-nobody-without-a-search.md) for a drone with few jobs, which drops no repeat and so never reaches the required one in twenty |
-| **Idle time or lag, and one repeat in 5 s regardless** | Chosen. The required repeats, those of an excluded drone's results, and third scans are unchanged |
+| **Idle time or lag, and one repeat in 2.5 s regardless** | Chosen. The required repeats, those of an excluded drone's results, and third scans are unchanged |
 
-Real processes beside a busy loop, on a host with a load of 65, one run each:
+Real processes beside a busy loop, on a host with a load of 65, one run each. The rate was still one repeat in 5 s:
 
-| Run | a851817e | Now |
+| Run | a851817e | 909493af |
 |---|---|---|
 | Three drones and 82 jobs of the kind `person` on one core: repeats | 158 | 29 |
 | Its cores per drone, which are 0.110 without repeats | 0.183 | 0.129 |
 | `bad-memory.yaml` on four cores: repeats | 726 | 144 |
 | Its exclusions of the two drones that are faulty from 5 s on | 5.5 and 5.7 s | 5.5 and 6.8 s |
 
-**The cost:** a busy host checks about as few results as a saturated drone, so a single wrong result is more likely to stand there.
+Those exclusions say little, because the pixel checksum finds a blank scan. So one drone of ten got `flipped_activations` in 30% of its scans from 5 s on, with real images at 10 jobs a second
+and without the known image. The host's load was about 100. Each cell has the exclusion, the wrong results, and those of them that a later report corrected.
+
+| Seed | a851817e, with about 970 repeats | One in 5 s, about 160 | One in 2.5 s with samples (**chosen**), about 270 |
+|---|---|---|---|
+| 12021 | 18.6 s; 1, 0 | **None in 60 s**; 10, 0 | 6.7 s; 2, 1 |
+| 12022 | 9.2 s; 1, 1 | 13.0 s; 1, 0 | 11.6 s; 0 |
+| 12023 | | | 9.9 s; 5, 4 |
+
+My first rate gave every repeat to a waiting empty result, so a result with detections was hardly ever checked. That probably explains the miss. Such a result now competes for every second repeat.
+
+**The cost:** a busy host checks about a quarter of the results at that load, so a single wrong result is more likely to stand there.
 
 ## Result
 
@@ -111,10 +122,11 @@ and the review of all directory records (0.001 core). Those were left.
 
 ## Tests
 
-`job/repeat_budget_test.go`, whose two tests of yielding fail without the budget, `sandbox/host_load_test.go`, `sandbox/host_load_linux_test.go`, `TestOnlyTheChildGetsTheTimerSlack`, `TestAppendAuditWritesTheSameLineAsAppend` and `TestRevokedHandheldsAreListedInOrderWithoutCameras`.
+`job/repeat_budget_test.go`, whose two tests of yielding fail without the budget, and whose test of shares fails without the sample, `sandbox/host_load_test.go`, `sandbox/host_load_linux_test.go`, `TestOnlyTheChildGetsTheTimerSlack`, `TestAppendAuditWritesTheSameLineAsAppend` and `TestRevokedHandheldsAreListedInOrderWithoutCameras`.
 
 ## Open
 
 - A neighbor's scans for an excluded drone ignore a busy host.
+- A drone has about 20 MB more resident memory than at f8f3d34d, of which 8 MB are for repeats. The largest of `large.yaml` had 101 MB.
 - Without `/proc/stat`, as on macOS, only the lag shows a busy host.
 - A drone of `large.yaml` sends 19% more control bytes than at f8f3d34d, and counts ten times as many registrations. In the first 15 s it is about 40% more bytes.

@@ -190,6 +190,9 @@ func (v *verifier) compareOutputs(scan *recentScan) {
 	}
 	switch {
 	case scan.own.whole == nil:
+		if v.isSampleDue && !scan.committed.IsEmpty {
+			v.sample = scan
+		}
 		v.waiting = append(v.waiting, scan)
 		v.trimWaiting()
 	case v.runner.Summarize(scan.kind, scan.own.whole) == scan.committed:
@@ -213,7 +216,7 @@ func (v *verifier) getPriority(scan *recentScan) (priority int) {
 	if v.hasExcludedPartner(scan) {
 		priority += 2
 	}
-	if scan.committed.IsEmpty {
+	if scan.committed.IsEmpty || scan == v.sample {
 		priority++
 	}
 	return priority
@@ -277,6 +280,7 @@ func (v *verifier) advanceRepeats(now time.Duration) {
 		v.disputes.Set(scan.id, &dispute{recentScan: scan, isRequired: isRequired})
 	case isRequired:
 		v.countEvent("job_repeats_required")
+		v.sample = nil
 		v.droppedCount = max(0, v.droppedCount-maxDroppedRepeats)
 		if v.hasSuspectResult {
 			v.suspectCheckAt = now
@@ -305,9 +309,11 @@ func (v *verifier) requeueRepeat() {
 func (v *verifier) startRepeat(scan *recentScan, rank int64) {
 	part := scan.own.getMissingPart()
 	v.repeated, v.isRepeatIdle = scan, rank == IdleRank
+	isExempt := v.isRepeatIdle && v.isRepeatExempt
+	v.isSampleDue, v.sample = isExempt && scan.committed.IsEmpty, nil
 	v.repeat = v.startCheck(scan, part, rank, func(output []byte) {
 		v.repeated, v.repeat = nil, nil
-		if rank == IdleRank {
+		if rank == IdleRank && (!isExempt || scan.committed.IsEmpty) {
 			v.droppedCount = max(0, v.droppedCount-maxDroppedRepeats)
 		}
 		v.countEvent("job_repeats")

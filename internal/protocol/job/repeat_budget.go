@@ -11,7 +11,7 @@ const (
 	maxIdleLag = 3 * mesh.TickInterval
 	// A busy host still gets one idle repeat in each busyRepeatInterval, and busyRepeatBurst after a long pause. A drone with few
 	// jobs drops no repeat, so maxDroppedRepeats alone would leave all its results unchecked.
-	busyRepeatInterval, busyRepeatBurst = 5 * time.Second, 2
+	busyRepeatInterval, busyRepeatBurst = 2500 * time.Millisecond, 2
 	// maxBusyRepeatTime is the remaining work up to which an idle repeat still ends after its host has become busy.
 	maxBusyRepeatTime = 250 * time.Millisecond
 )
@@ -27,6 +27,10 @@ type repeatBudget struct {
 	busyRepeatAt time.Duration // from when a busy host may start the next
 	// isRepeatExempt reports that the open repeat has started on a busy host, and so is not stopped by one.
 	isRepeatExempt bool
+	// After such a repeat of an empty result, the newest result with detections is the sample, and has the priority of an empty one.
+	// Otherwise empty results would take the whole rate, and a fault that adds detections would never be found.
+	isSampleDue bool
+	sample      *recentScan
 }
 
 func (v *verifier) isHostBusy() bool {

@@ -1,6 +1,7 @@
 package job
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -95,4 +96,28 @@ func TestFaultIsFoundOnSaturatedDronesOfBusyHosts(t *testing.T) {
 		}
 	}
 	assert.Positive(t, wrongCount)
+}
+
+func TestBusyHostSharesItsRepeatsBetweenEmptyAndOtherResults(t *testing.T) {
+	s := newVerifiedSwarm(t, 1, Tuning{})
+	s.setHostsBusy(true)
+	v := s.drones[mesh.DroneID(0)].worker.scheduler.verifier
+	random, countsByEmptiness := rand.New(rand.NewPCG(1, 2)), map[bool]int{}
+	var previous *recentScan
+	for range 1000 {
+		isEmpty := random.IntN(2) == 0
+		v.compareOutputs(&recentScan{input: make([]byte, maxRepeatBytes/8), committed: Summary{IsEmpty: isEmpty}})
+		v.droppedCount = 0
+		for range 10 {
+			if s.Run(10 * time.Millisecond); v.repeated != nil && v.repeated != previous {
+				previous = v.repeated
+				countsByEmptiness[previous.committed.IsEmpty]++
+				v.repeat.Stop()
+				v.repeated, v.repeat = nil, nil
+			}
+		}
+	}
+	assert.GreaterOrEqual(t, countsByEmptiness[true], countsByEmptiness[false])
+	assert.GreaterOrEqual(t, 4*countsByEmptiness[false], countsByEmptiness[true])
+	assert.Positive(t, countsByEmptiness[false])
 }
