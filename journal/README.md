@@ -182,6 +182,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Where the access channels' airtime goes](access-airtime.md)
 - [Grants by the drone, and admission on a shared channel](upload-grants.md)
 - [Access links in ruins](ruins.md)
+- [The channel map of a dense fleet](dense-fleets.md)
 - [A crowd of 400 under a few drones](crowds.md)
 - [Few frames for each job](few-frames-per-job.md)
 - [Second copies on a crowded channel](copy-slots.md)

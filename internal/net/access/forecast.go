@@ -16,10 +16,21 @@ func ForecastChannels(stations []geo.Point, channels []radio.ChannelInfo) []int 
 		if hasRadarChannel {
 			indexes[index] = selectFirstChannel(index, len(stations), len(channels), (&Radio{IsMonitoring: true}).getGroupSize())
 		} else {
-			indexes[index] = m.getChannelIndex(m.findRegion(station))
+			scaled := m.scaleForDensity(m.isDenseWith(countStationsNear(stations, station) - 1))
+			indexes[index] = scaled.getChannelIndex(scaled.findRegion(station))
 		}
 	}
 	return indexes
+}
+
+// countStationsNear returns the number of stations within denseDistanceM of center, which may be one of them.
+func countStationsNear(stations []geo.Point, center geo.Point) (count int) {
+	for _, station := range stations {
+		if station.Distance(center) < denseDistanceM {
+			count++
+		}
+	}
+	return count
 }
 
 // ForecastScoreDB returns how a handheld ranks an idle drone with clientCount handhelds, to which its uplink has snrDB.

@@ -155,3 +155,40 @@ func TestRateLimitLeavesAtLeastOneRate(t *testing.T) {
 		require.Equal(t, c.expected, limitRateMask(c.mask, c.rateCount), "%+v", c)
 	}
 }
+
+func TestDenseFleetSpreadsOverTheChannelsAsForecast(t *testing.T) {
+	var stations []geo.Point
+	for index := range 25 {
+		stations = append(stations, geo.Point{X: float64(index%5) * 400, Y: float64(index/5) * 400})
+	}
+	numbers, forecast := map[int]bool{}, ForecastChannels(stations, newTestDrone(t, 7).radio.Channels)
+	for index, station := range stations {
+		d := newTestDrone(t, 7)
+		d.motion.Position, d.plan.hasRegion = station, false
+		for other, position := range stations {
+			if other != index {
+				d.cells = append(d.cells, Cell{Drone: mesh.DroneID(other + 2), Motion: predict.Motion{Fix: geo.Fix{Valid: true, Position: position}}})
+			}
+		}
+		require.LessOrEqual(t, d.countChanges(nil), 1, "station %d", index)
+		require.Equal(t, forecast[index]+1, d.channel.Number, "station %d", index)
+		numbers[d.channel.Number] = true
+	}
+	require.GreaterOrEqual(t, len(numbers), 6)
+	require.False(t, newChannelMap(3).isDenseWith(len(stations)))
+}
+
+func TestDensityEndsOnlyAtALongerDistanceThanItBegins(t *testing.T) {
+	d := newTestDrone(t, 7)
+	for _, step := range []struct {
+		distanceM float64
+		isDense   bool
+	}{{900, false}, {700, true}, {900, true}, {1200, false}} {
+		d.cells = nil
+		for index := range denseNeighborCount {
+			d.cells = append(d.cells, newTestCell(index+2, 1, step.distanceM, 0))
+		}
+		d.updateDensity(0)
+		require.Equal(t, step.isDense, d.plan.isDense, "%+v", step)
+	}
+}

@@ -18,6 +18,11 @@ const (
 	// A region counts as busyCostM farther for each unit of its channel's busy share above ordinaryBusyShare. An overloaded
 	// region thus loses the drones at its border.
 	busyCostM, ordinaryBusyShare = 3000, 0.3
+	// A dense fleet would fit into a few regions, and leave the other channels unused. A drone with denseNeighborCount others within
+	// denseDistanceM follows a map at denseScale, until fewer are within sparseDistanceM. See journal/dense-fleets.md.
+	denseNeighborCount, denseDistanceM, sparseDistanceM, denseScale = 7, 800, 1100, 0.5
+	// With fewer than minDenseChannelCount channels, the smaller map refused more jobs.
+	minDenseChannelCount = 7
 )
 
 // rowSpacing is the distance between two rows of regions, as a share of that between two adjacent regions.
@@ -59,6 +64,19 @@ func newChannelMap(channelCount int) (best channelMap) {
 	return best
 }
 
+// isDenseWith reports whether a drone with nearCount others near by follows the smaller form of m.
+func (m channelMap) isDenseWith(nearCount int) bool {
+	return nearCount >= denseNeighborCount && m.channelCount >= minDenseChannelCount
+}
+
+// scaleForDensity returns m, or its smaller form if isDense is set.
+func (m channelMap) scaleForDensity(isDense bool) channelMap {
+	if isDense {
+		m.spacingM *= denseScale
+	}
+	return m
+}
+
 func (m channelMap) getCenter(r region) geo.Point {
 	return geo.Point{X: float64(r.column) + float64(r.row)/2, Y: float64(r.row) * rowSpacing}.Scale(m.spacingM)
 }
@@ -81,15 +99,34 @@ func (m channelMap) getChannelIndex(r region) int {
 // followMap updates the drone's region, and returns its channel.
 func (s *Server) followMap(now time.Duration) *radio.ChannelInfo {
 	p, position := &s.plan, s.neighborhood.GetMotion().GetPosition(now+planHorizon)
-	getChannel := func(r region) *radio.ChannelInfo { return &s.radio.Channels[p.channelMap.getChannelIndex(r)] }
+	s.updateDensity(now)
+	m := p.channelMap.scaleForDensity(p.isDense)
+	scale := m.spacingM / p.channelMap.spacingM
+	getChannel := func(r region) *radio.ChannelInfo { return &s.radio.Channels[m.getChannelIndex(r)] }
 	getCostM := func(r region) float64 {
-		return position.Distance(p.channelMap.getCenter(r)) + busyCostM*max(s.getBusyShare(getChannel(r), now)-ordinaryBusyShare, 0)
+		return position.Distance(m.getCenter(r))/scale + busyCostM*max(s.getBusyShare(getChannel(r), now)-ordinaryBusyShare, 0)
 	}
-	best := slices.MinFunc(p.channelMap.findRegion(position).listVicinity(), func(a, b region) int { return cmp.Compare(getCostM(a), getCostM(b)) })
+	best := slices.MinFunc(m.findRegion(position).listVicinity(), func(a, b region) int { return cmp.Compare(getCostM(a), getCostM(b)) })
 	if !p.hasRegion || getCostM(p.region) > getCostM(best)+hysteresisM {
 		p.region, p.hasRegion = best, true
 	}
 	return getChannel(p.region)
+}
+
+// updateDensity selects the scale of the map. The drone's region ends with a change of that.
+func (s *Server) updateDensity(now time.Duration) {
+	maxDistanceM, count := float64(denseDistanceM), 0
+	if s.plan.isDense {
+		maxDistanceM = sparseDistanceM
+	}
+	for index := range s.cells {
+		if cell := &s.cells[index]; cell.Motion.Valid && s.getDistance(cell, now) < maxDistanceM {
+			count++
+		}
+	}
+	if isDense := s.plan.channelMap.isDenseWith(count); isDense != s.plan.isDense {
+		s.plan.isDense, s.plan.hasRegion = isDense, false
+	}
 }
 
 // getBusyShare returns the mean busy share of channel at the other drones near by, or 0 if none uses it. A drone that is alone
