@@ -109,6 +109,8 @@ type Link struct {
 	HasNoTransfers bool
 	// HasBulkRadio reports that ClassBulk now takes a radio of its own, whose channel GetChannel does not survey.
 	HasBulkRadio bool
+	// HasThirdRadio reports that this drone has a third radio that is on, whichever radio the link takes.
+	HasThirdRadio bool
 	// IsBusy reports that the neighbor is alive, but that its link or processor is saturated.
 	IsBusy bool
 	// IsSuspect reports that the neighbor has stopped answering, so that a break is likely but not proven.

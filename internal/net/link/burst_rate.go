@@ -129,6 +129,7 @@ func (b *burstTransport) describeLink(_ time.Duration, description *mesh.Link) {
 		description.BusyShare = b.getMessageBusyShare()
 	}
 	description.HasBulkRadio = b.selectBulkLane().isThird()
+	description.HasThirdRadio = b.local.thirdContentions[radio.RoleThird].survey.ID != 0
 	description.RadioBytesPerSecond = rate // a channel carries one link at a time
 	if b.radio.isNarrowMesh() {
 		description.NarrowBusyShare = b.radio.contention.busyShare

@@ -221,3 +221,18 @@ func TestNewSessionIsConfirmedOnTheMeshRadio(t *testing.T) {
 	f.runUntil(5*time.Second, func() bool { return responder.session != oldSession })
 	assert.Zero(t, droppedCount)
 }
+
+func TestLinkReportsAThirdRadioWhicheverRadioItTakes(t *testing.T) {
+	f, air := newThirdRadioFixture(t)
+	air.signalDBm = -80
+	for range 20 {
+		f.run(200 * millisecond)
+		f.measureUpload(d(0), d(1), 20_000)
+	}
+	described := f.getNode(d(0)).GetNeighbor(d(1)).Describe(f.now)
+	assert.Equal(t, []bool{true, false}, []bool{described.HasThirdRadio, described.HasBulkRadio})
+
+	f, _ = newContendedFixture(t, 0)
+	f.measureUpload(d(0), d(1), 20_000)
+	assert.False(t, f.getNode(d(0)).GetNeighbor(d(1)).Describe(f.now).HasThirdRadio)
+}

@@ -12,14 +12,13 @@ import (
 // does not show whether the channel still works. The time that copies take does, and corrects the factor. One drone has too
 // few such measurements, so neighbors average their corrections. See journal/upload-grants.md.
 const (
-	// The factor is 1 up to maxFreeBusyShare, or maxNarrowFreeBusyShare on a mesh of 20 MHz. It then grows as the idle share
-	// falls, by the power busyExponent.
-	maxFreeBusyShare, maxNarrowFreeBusyShare, busyExponent = 0.6, 0.4, 3
+	// busyExponent is the power by which the factor grows as the idle share falls.
+	busyExponent = 3
 	// maxGrantInterval guarantees the job that measures the channel again.
 	maxGrantInterval = 8 * time.Second
 
-	// A copy is late once lateCopyTime and lateAirtimeFactor times its airtime have passed since the end of the upload. It
-	// is late again after each further lateCopyTime, up to maxLateCount times.
+	// A copy is late once throttleProfile.firstLateTime and lateAirtimeFactor times its airtime have passed since the end of the
+	// upload. It is late again after each further lateCopyTime, up to maxLateCount times.
 	lateCopyTime, lateAirtimeFactor, maxLateCount = 400 * time.Millisecond, 3, 3
 	// An upload is late after lateUploadTime plus its transfer at lateUploadRate, in bytes per second. It counts once, because
 	// its own link may be the cause.
@@ -30,13 +29,29 @@ const (
 	// It also does so once no job has come for maxStartGap, or a past fault would refuse jobs for a minute on a busy channel.
 	maxStartGap                                    = 3 * time.Second
 	busyRecovery, idleRecovery, maxIdleUtilization = 0.05, 0.7, 0.35
-	// The applied level is at most the neighbors' mean, plus maxNarrowLevelLead on a mesh of 20 MHz. One blocked link raises the
-	// level as much as an overload does, and refusing the drone's next jobs would relieve nothing.
-	maxNarrowLevelLead = 1
 	// The time constants with which the level approaches the mean of the neighbors'. Their statuses are old, and would hold
 	// back a common rise.
 	upwardMixingTime, downwardMixingTime = time.Second, 3 * time.Second
 )
+
+// throttleProfile holds the limits that depend on a drone's radios.
+type throttleProfile struct {
+	// The factor is 1 up to maxFreeBusyShare, and never exceeds maxFactor.
+	maxFreeBusyShare, maxFactor float64
+	// maxLevelLead bounds by how much the applied level exceeds the neighbors' mean. One blocked link raises the level as much as
+	// an overload does, and refusing the drone's next jobs would relieve nothing.
+	maxLevelLead  float64
+	firstLateTime time.Duration
+}
+
+// getThrottleProfile returns the profile for a copy over link. Beside a third radio, a few drones have late copies at any load, however
+// few they send. Without one, the same limits would let an overload delay maydays. See journal/copy-priority.md.
+func getThrottleProfile(link *mesh.Link) throttleProfile {
+	if link.HasThirdRadio {
+		return throttleProfile{maxFreeBusyShare: 0.6, maxFactor: 8, firstLateTime: 600 * time.Millisecond}
+	}
+	return throttleProfile{maxFreeBusyShare: 0.4, maxFactor: math.Inf(1), maxLevelLead: 1, firstLateTime: lateCopyTime}
+}
 
 // throttle spaces the grants of a drone by the cost of their copies.
 type throttle struct {
@@ -77,19 +92,16 @@ func (t *throttle) getGrantTime(network mesh.Network) time.Duration {
 // getInterval returns the present time between two grants, for the link that has carried the latest copy.
 func (t *throttle) getInterval(link *mesh.Link) time.Duration {
 	idleShare := max(link.GrantedBytesPerSecond, 1) / max(link.BytesPerSecond, 1)
-	freeBusyShare, maxLevel := maxFreeBusyShare, t.neighborMean
-	if link.NarrowBusyShare > 0 {
-		freeBusyShare, maxLevel = maxNarrowFreeBusyShare, maxLevel+maxNarrowLevelLead
-	}
-	factor := math.Pow(max(1, (1-freeBusyShare)/idleShare), busyExponent) * math.Exp(min(t.level, maxLevel))
-	return time.Duration(min(float64(t.copyAirtime)*factor, float64(maxGrantInterval)))
+	profile := getThrottleProfile(link)
+	factor := math.Pow(max(1, (1-profile.maxFreeBusyShare)/idleShare), busyExponent) * math.Exp(min(t.level, t.neighborMean+profile.maxLevelLead))
+	return time.Duration(min(float64(t.copyAirtime)*min(factor, profile.maxFactor), float64(maxGrantInterval)))
 }
 
 // storageWatch is the throttle's state of an input that this drone has granted.
 type storageWatch struct {
 	isWatched    bool
 	lateStep     float64
-	copyAirtime  time.Duration
+	lateDelay    time.Duration // from the end of the upload
 	uploadLateAt time.Duration
 	lateAt       time.Duration // zero until the upload is complete
 	lateCount    int
@@ -104,7 +116,7 @@ func (t *throttle) recordGrant(granted *task, network mesh.Network, overheardSha
 		return
 	}
 	granted.storageWatch = storageWatch{
-		isWatched: true, lateStep: lateStep / cellWeight, copyAirtime: link.GetAirtime(granted.sizeBytes),
+		isWatched: true, lateStep: lateStep / cellWeight, lateDelay: getThrottleProfile(&link).firstLateTime + lateAirtimeFactor*link.GetAirtime(granted.sizeBytes),
 		uploadLateAt: now + lateUploadTime + getTransferTime(granted.sizeBytes, lateUploadRate),
 	}
 	// The copy of a larger input flows while its upload takes further turns.
@@ -126,7 +138,7 @@ func (t *throttle) judgeStorage(watched *task, now time.Duration) {
 			w.uploadLateAt, w.lateCount = mesh.Never, 1
 		}
 	case w.lateAt == 0:
-		w.lateAt = now + lateCopyTime + lateAirtimeFactor*w.copyAirtime
+		w.lateAt = now + w.lateDelay
 	case now >= w.lateAt && w.lateCount < maxLateCount:
 		t.addStep(w.lateStep)
 		w.lateAt, w.lateCount = now+lateCopyTime, w.lateCount+1

@@ -12,7 +12,7 @@ import (
 
 func TestGrantIntervalGrowsWithAirtimeBusyShareAndLevelUpToItsLimit(t *testing.T) {
 	getInterval := func(airtime time.Duration, busyShare, level float64) float64 {
-		return (&throttle{copyAirtime: airtime, level: level, neighborMean: level}).getInterval(&mesh.Link{BytesPerSecond: 1e6, GrantedBytesPerSecond: 1e6 * (1 - busyShare), NarrowBusyShare: busyShare}).Seconds()
+		return (&throttle{copyAirtime: airtime, level: level, neighborMean: level}).getInterval(&mesh.Link{BytesPerSecond: 1e6, GrantedBytesPerSecond: 1e6 * (1 - busyShare)}).Seconds()
 	}
 	const airtime = 10 * time.Millisecond
 	require.InEpsilon(t, 0.01, getInterval(airtime, 0, 0), 0.01)
@@ -22,14 +22,15 @@ func TestGrantIntervalGrowsWithAirtimeBusyShareAndLevelUpToItsLimit(t *testing.T
 	require.Equal(t, maxGrantInterval.Seconds(), getInterval(airtime, 1, maxThrottle))
 }
 
-func TestWideMeshThrottlesOnlyAboveItsUsualLoadAndByTheNeighborsLevel(t *testing.T) {
+func TestThrottleBesideAThirdRadioFollowsTheNeighborsLevelUpToALimit(t *testing.T) {
 	const airtime = 10 * time.Millisecond
 	getInterval := func(busyShare, neighborMean float64) time.Duration {
-		return (&throttle{copyAirtime: airtime, level: maxThrottle, neighborMean: neighborMean}).getInterval(&mesh.Link{BytesPerSecond: 1e6, GrantedBytesPerSecond: 1e6 * (1 - busyShare)})
+		return (&throttle{copyAirtime: airtime, level: maxThrottle, neighborMean: neighborMean}).getInterval(&mesh.Link{BytesPerSecond: 1e6, GrantedBytesPerSecond: 1e6 * (1 - busyShare), HasThirdRadio: true})
 	}
 	require.InEpsilon(t, airtime, getInterval(0.6, 0), 0.01)
 	require.InEpsilon(t, 8*airtime, getInterval(0.8, 0), 0.01)
 	require.InEpsilon(t, 74*time.Millisecond, getInterval(0.6, 2), 0.01)
+	require.InEpsilon(t, 8*airtime, getInterval(0.9, maxThrottle), 0.01)
 }
 
 func TestLevelThatNoNeighborSharesLengthensTheIntervalLittle(t *testing.T) {
