@@ -16,6 +16,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/ordered"
 	"github.com/vuhara/swarmnet/internal/mission/incident"
@@ -53,6 +54,7 @@ type Gateway struct {
 	deviceReports          deviceReportList
 	marks                  markList
 	listInterfaceAddresses func() ([]net.Addr, error)
+	markerCrossingTime     time.Duration
 
 	clients     ordered.Map[*httpserver.Connection, struct{}] // least recently active first
 	clientMutex sync.Mutex
@@ -68,7 +70,7 @@ func Listen(config Config) (*Gateway, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listen for TAK clients: %w", err)
 	}
-	g := &Gateway{config: config, listener: listener, listInterfaceAddresses: net.InterfaceAddrs}
+	g := &Gateway{config: config, listener: listener, listInterfaceAddresses: net.InterfaceAddrs, markerCrossingTime: markerCrossingTime}
 	if config.Protocol == ProtocolTCP {
 		config.Logger.Warn("the TAK gateway has no authentication: whoever may connect acts as the handheld", "address", g.GetAddress())
 		return g, nil

@@ -30,13 +30,16 @@ type testDevice struct {
 	skipped    []*event
 }
 
-func startGateway(t *testing.T, swarm *inprocess.Swarm, callsign string) string {
-	return serveGateway(t, Config{Handheld: swarm.GetHandheld(callsign), Incidents: swarm.Server.GetIncidentLog(swarm.GetHandheld(callsign)), Protocol: ProtocolTCP, Logger: inprocess.Logger})
+func startGateway(t *testing.T, swarm *inprocess.Swarm, callsign string, adjustments ...func(*Gateway)) string {
+	return serveGateway(t, Config{Handheld: swarm.GetHandheld(callsign), Incidents: swarm.Server.GetIncidentLog(swarm.GetHandheld(callsign)), Protocol: ProtocolTCP, Logger: inprocess.Logger}, adjustments...)
 }
 
-func serveGateway(t *testing.T, config Config) string {
+func serveGateway(t *testing.T, config Config, adjustments ...func(*Gateway)) string {
 	gateway, err := Listen(config)
 	require.NoError(t, err)
+	for _, adjust := range adjustments {
+		adjust(gateway)
+	}
 	ctx, cancel := context.WithCancel(t.Context())
 	served := make(chan error)
 	go func() { served <- gateway.Serve(ctx) }()

@@ -215,7 +215,7 @@ func (s *session) relayMarker(ctx context.Context, received *event) (err error) 
 	}
 	staleAt, _ := time.Parse(time.RFC3339, received.Stale) // without a valid time, the marker does not go stale
 	marker.StaleAt = staleAt.UTC()
-	if time.Since(s.connectedAt) < markerCrossingTime && !s.hasRelayed[marker.UID] {
+	if time.Now().Before(s.crossingEndsAt) && !s.hasRelayed[marker.UID] {
 		if isReplaced, _ := s.incidents.IsReplacedEdit(ctx, marker); isReplaced { // after a failed read, it counts as an edit
 			return nil
 		}

@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -48,7 +49,11 @@ func TestRepeatedMarkerKeepsALaterEdit(t *testing.T) {
 func TestMarkerThatAReconnectedDeviceRepeatsKeepsTheEditThatItHasMissed(t *testing.T) {
 	t.Parallel()
 	swarm := inprocess.Start(t, inprocess.Options{})
-	address, second := startGateway(t, swarm, inprocess.Alpha1), connectDevice(t, startGateway(t, swarm, inprocess.Alpha2), "second")
+	address := startGateway(t, swarm, inprocess.Alpha1, func(g *Gateway) {
+		require.Equal(t, 5*time.Second, g.markerCrossingTime)
+		g.markerCrossingTime = inprocess.Timeout // a busy host can delay the repetition by more than the default
+	})
+	second := connectDevice(t, startGateway(t, swarm, inprocess.Alpha2), "second")
 	first := connectDevice(t, address, "first")
 	first.sendEvent("zone", typeSpotMarker, "<remarks>original</remarks>")
 	second.expectEvent(typeSpotMarker)

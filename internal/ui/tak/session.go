@@ -58,7 +58,8 @@ type session struct {
 	identified chan struct{} // closed by the first position event
 	receipts   receiptTracker
 
-	connectedAt time.Time
+	// crossingEndsAt is markerCrossingTime after the start of the connection.
+	crossingEndsAt time.Time
 	// anonymousID stands for the device until it has sent its UID.
 	anonymousID string
 	// changedFindings has the UIDs of the survivor markers that the device has moved or deleted.
@@ -88,7 +89,7 @@ func newSession(g *Gateway, connection net.Conn, socket *countingSocket, logger 
 	s := &session{
 		handheld: service.User{Handheld: g.config.Handheld}, incidents: g.config.Incidents, alerts: &g.alerts, findingUIDs: &g.findingUIDs, chatFindingIDs: &g.chatFindingIDs,
 		connection: connection, receipts: receiptTracker{socket: socket}, logger: logger, identified: make(chan struct{}), sends: make(chan pendingSend, maxPendingSends),
-		connectedAt: time.Now(), anonymousID: rand.Text(), changedFindings: make(chan string, maxFindingMarkers),
+		crossingEndsAt: time.Now().Add(g.markerCrossingTime), anonymousID: rand.Text(), changedFindings: make(chan string, maxFindingMarkers),
 		announcements: map[string]announcement{}, relayed: map[string]relayedContent{}, refused: map[string]bool{}, hasRelayed: map[string]bool{},
 	}
 	s.device.Store(&device{teamColor: defaultTeamColor})
