@@ -11,6 +11,7 @@ Independent tests of the mission log and of upgrades found these, and the random
 | A full log lacked its team's assigned finding | It was only in a bulk set | An assigned root is always in a set that is not bulk |
 | An assignee had another position than the posts | A closure that also named a private mayday joined a closed mayday to an open one | `fold.separateClosed` |
 | A post that was replaced during an upgrade reopened incidents | Only a post could attest an imported action | A rescuer attests a revoked post's actions on its own roots, as an extension if they name others too |
+| A rescuer's attestation could release the assignee of a finding that another rescuer had reported too. A test of the fix above found this in process | A change of the assignee also applies to the other roots of the assignment | `fold.findOverrulingAction` skips what a rescuer has attested. A bound on the clock failed, because a rescuer with format 4 can have a newer post's action |
 
 ## Options
 

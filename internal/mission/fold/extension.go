@@ -65,6 +65,16 @@ func isAssignment(action *event.Record) bool {
 	return action != nil && action.Assignee != "" && !isClosure(action)
 }
 
+// isAttestedByRescuer reports whether a rescuer's signature applies action to the root id. It then decides no other root.
+func (f *folder) isAttestedByRescuer(action *event.Record, id message.ID) bool {
+	hasRescuerWitness := func(e *event.Record) bool {
+		return e.GetSigner() != e.GetAuthor() && !f.Roster.GetContact(e.Witness).IsCommandPost
+	}
+	return hasRescuerWitness(action) || slices.ContainsFunc(f.extensions[id], func(extension *event.Record) bool {
+		return extension.ActionID == action.ID && hasRescuerWitness(extension)
+	})
+}
+
 // findOverrulingAction returns the action that takes the place of assignment on root, or nil. A post that had not heard of root
 // has given the other roots of assignment to somebody else, or has released the assignee. A sighting keeps an assignee
 // that an operator has chosen for it, because it may show another person.
@@ -80,7 +90,7 @@ func (f *folder) findOverrulingAction(root, assignment *event.Record) (overrulin
 		decisions, isChanged := f.decisions[f.getOriginalID(named)], false
 		index, _ := slices.BinarySearchFunc(decisions, assignment, compareRecords)
 		for _, later := range decisions[index:] {
-			if later.Kind != event.KindAction || later == assignment {
+			if later.Kind != event.KindAction || later == assignment || f.isAttestedByRescuer(later, f.getOriginalID(named)) {
 				continue
 			}
 			if isClosure(later) { // any further action may concern another incident

@@ -3,6 +3,7 @@ package console
 import (
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"slices"
 	"testing"
 
@@ -207,5 +208,24 @@ func TestExtensionsOfABatchClosureKeepItsTimeAndJoinNoFindings(t *testing.T) {
 		for _, record := range records {
 			require.Equal(m.t, post.listSent()[0].SentAt, record.GetDecidingAction().SentAt)
 		}
+	})
+}
+
+func TestRescuerCannotAttestAReleaseFromASharedFinding(t *testing.T) {
+	runMission(t, func(m *mission) {
+		post, id := m.nodes[0], m.sendImageReport(1)
+		ownIDs := event.ParseIDs(m.sendImageReport(2))
+		m.respond(post, id, client.ResponseAssigned, "h3")
+		require.Equal(m.t, http.StatusOK, post.sendResponse(incident.ResponseRequest{Incident: id, Status: client.ResponseAcknowledged, Text: "Hurry"}))
+		m.deliverAll()
+		m.revoke(firstPost)
+		release := event.Event{
+			ID: message.ID{Sender: mesh.Peer{ID: m.nodes[firstPost].self}, Sequence: 1}, Kind: event.KindAction, Traits: event.Status, Clock: 2 << 16,
+			Scopes: []event.Scope{event.All}, Names: ownIDs, Decision: event.Decision{Status: client.ResponseAcknowledged},
+		}
+		require.NoError(m.t, m.nodes[2].ImportEvents(m.t.Context(), []*event.Record{{Event: release}}))
+		m.deliverAll()
+		require.Equal(m.t, "h3", post.listIncidents("message_id=" + id)[0].AssigneeAddress)
+		require.Len(m.t, listAssignments(m.nodes[3]), 1)
 	})
 }
