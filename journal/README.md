@@ -243,6 +243,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Three reproduction scripts that correct fixes outdated](replaced-scripts.md)
 - [Check of the fixes for disks, backups and replacements](check-of-disk-and-restore-fixes.md)
 - [Check of the fixes for videos and cameras](check-of-video-fixes.md)
+- [Check of the fixes for statuses, markers, tasks and exports](check-of-status-and-marker-fixes.md)
 - [What the fixes of format 6 cost at the peak load](cost-of-the-bug-fixes.md)
 
 ## Bugs

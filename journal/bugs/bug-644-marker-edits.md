@@ -6,6 +6,7 @@ Independent tests of the mission log and of TAK found these.
 |---|---|---|
 | A moved meeting point, a deleted landing zone and a split sector stayed as they were on other teams | An edit had only the scopes of its own message | `replica.prepareMarker` gives an edit without addresses the scopes of all edits that its handheld has, and adds their members to the message. Such a deletion is also a status event, so it reaches the readers of unknown edits |
 | TAK's repetition undid a correction that its handheld had missed | Each repetition took the time of day as its version | A repetition adds 1 to the version, and a change at least 1,000. In a connection's first 5 s, the gateway drops a repetition that another edit has replaced |
+| A person who only moved a marker in TAK gave its private remarks to all hands. A test of the first fix found this | TAK sends the whole marker, and the edit took the scopes of every earlier one | `replica.listInheritedScopes` omits a scope that has not got a name or remarks that the edit repeats |
 
 ## Options
 
@@ -25,5 +26,6 @@ A rescuer's edit of a marker for all hands is a message to all hands. One of ove
 
 ## Open
 
+- Readers who are omitted for a text keep the old position until an edit has another text. A private text that is reworded counts as a new one, and goes to all earlier readers.
 - An edit misses a reader of whom its author does not know, such as one person who got a private copy. Passing its text on could disclose it.
 - A repetition that crosses a correction on its way to a connected device counts as an edit, because the gateway cannot tell it from a deliberate undo.

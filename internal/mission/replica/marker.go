@@ -1,15 +1,18 @@
 package replica
 
 import (
+	"encoding/json"
 	"slices"
+	"strings"
 
+	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/mission/event"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 )
 
 // Invariant: whoever has a marker gets its later edits and its deletion, unless their sender has chosen other addressees.
-// An edit without addresses goes to the scopes of all edits that its author has. A deletion without addresses is also a
-// status event, so its header reaches the readers of the edits that its author lacks.
+// An edit without addresses goes to the scopes of all edits that its author has, apart from those to which it would disclose
+// another edit's text. A deletion without addresses is also a status event, so its header reaches all other readers.
 
 // markerClockStep is the least distance between the clocks of a change and of the edit that it follows. A repetition adds
 // only 1, so it beats no change that its author has not heard of, even one from a clock that is behind.
@@ -44,13 +47,43 @@ func (r *Replica) prepareMarker(t *transaction, e *event.Event, request *message
 			e.Traits |= event.Status
 		}
 		ownScopes := slices.Clone(e.Scopes)
-		for _, edit := range edits {
-			e.Scopes = append(e.Scopes, edit.Scopes...)
-		}
-		e.Scopes = event.NormalizeScopes(e.Scopes)
+		e.Scopes = event.NormalizeScopes(append(e.Scopes, listInheritedScopes(edits, request.Body)...))
 		r.addRecipients(request, slices.DeleteFunc(slices.Clone(e.Scopes), func(scope event.Scope) bool { return slices.Contains(ownScopes, scope) }))
 	}
 	addField(request, "version", e.Clock)
+}
+
+// listMarkerTexts returns the name and the remarks of a marker's body. The remarks repeat the lines of a CASEVAC request.
+func listMarkerTexts(body []byte) []string {
+	var marker client.Marker
+	_ = json.Unmarshal(body, &marker) // the header of a deletion has no body
+	return []string{marker.Name, marker.Remarks}
+}
+
+// listInheritedScopes returns the scopes of edits that may read body. If body repeats a text of one of edits, a scope
+// must have got that text: TAK sends the whole marker when a person only moves it.
+func listInheritedScopes(edits []*event.Record, body []byte) (scopes []event.Scope) {
+	texts, joinedTexts := make([][]string, len(edits)), make([]string, len(edits))
+	for index, edit := range edits {
+		texts[index] = listMarkerTexts(edit.Body)
+		joinedTexts[index], scopes = strings.Join(texts[index], "\n"), append(scopes, edit.Scopes...)
+	}
+	newText := strings.Join(listMarkerTexts(body), "\n")
+	for _, text := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(texts...)))) {
+		if text == "" || !strings.Contains(newText, text) {
+			continue
+		}
+		var readers []event.Scope
+		for index, edit := range edits {
+			if strings.Contains(joinedTexts[index], text) {
+				readers = append(readers, edit.Scopes...)
+			}
+		}
+		if !slices.Contains(readers, event.All) {
+			scopes = slices.DeleteFunc(scopes, func(scope event.Scope) bool { return !slices.Contains(readers, scope) })
+		}
+	}
+	return scopes
 }
 
 // addRecipients makes request reach the members of scopes. A repair serves those for whom the message has no space.

@@ -175,3 +175,21 @@ func TestRepetitionOfAMarkerKeepsAnEditFromASlowClock(t *testing.T) {
 		require.Equal(m.t, "corrected", m.nodes[2].listIncidents("")[0].Text)
 	})
 }
+
+func TestUnaddressedEditGivesAPrivateTextToNoEarlierReader(t *testing.T) {
+	for _, addresses := range []string{allHands, "south", "h3"} {
+		t.Run(addresses, func(t *testing.T) {
+			runMission(t, func(m *mission) {
+				for _, edit := range []markerEdit{{0, "open", addresses}, {0, "open", "north"}, {0, "morphine", "h1"}, {1, "morphine", ""}, {0, "morphine", ""}, {2, "morphine, bandages", ""}} {
+					m.sendMarkerEdit(edit)
+					m.deliverAll()
+				}
+				m.requireTextNotStored(m.nodes[3], "morphine")
+				require.Equal(m.t, "morphine, bandages", m.nodes[0].listIncidents("")[0].Text)
+				m.sendMarkerEdit(markerEdit{0, "closed", ""})
+				m.deliverAll()
+				require.Equal(m.t, "closed", m.nodes[3].listIncidents("")[0].Text)
+			})
+		})
+	}
+}
