@@ -243,6 +243,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Three reproduction scripts that correct fixes outdated](replaced-scripts.md)
 - [Check of the fixes for disks, backups and replacements](check-of-disk-and-restore-fixes.md)
 - [Check of the fixes for videos and cameras](check-of-video-fixes.md)
+- [Check of the fixes for TAK, arming, quotas and failed loads](check-of-tak-arming-and-quota-fixes.md)
 - [Check of the fixes for statuses, markers, tasks and exports](check-of-status-and-marker-fixes.md)
 - [What the fixes of format 6 cost at the peak load](cost-of-the-bug-fixes.md)
 
@@ -588,3 +589,4 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [Two tests failed now and then, and the product was right](bugs/bug-new-tests-that-raced.md)
 - [A carried mayday that preceded its group key was never shown](bugs/bug-parcel-before-its-key.md)
 - [A series of power losses failed a harmless job](bugs/bug-power-losses-use-up-tries.md)
+- [Drones of two unversioned builds excluded each other](bugs/bug-unversioned-builds-accuse-each-other.md)

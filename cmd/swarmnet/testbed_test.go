@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/base/audit"
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/history"
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/report"
 )
@@ -132,6 +133,13 @@ func TestJobSurvivesTheKillOfItsLeaseHolder(t *testing.T) {
 	assert.Equal(t, map[string]int{"kill": 1}, result.Faults)
 	assert.Positive(t, result.Jobs.Affected)
 	assert.Equal(t, result.Jobs.Affected, result.Jobs.AffectedSucceeded)
+	const killTime, takeoverTimeout = 4500 * time.Millisecond, 9 * time.Second // the jobs' deadline would hide a slow takeover
+	hasTimelyTakeover := false
+	require.NoError(t, history.ReadDirectories([]string{runner.getPath("out")}, history.AuditDirectory, func(record history.AuditRecord) {
+		delay := record.Time - history.ToMicros(killTime)
+		hasTimelyTakeover = hasTimelyTakeover || record.Kind == audit.Takeover && delay >= 0 && delay < history.ToMicros(takeoverTimeout)
+	}))
+	assert.True(t, hasTimelyTakeover, "no standby took over within %v of the kill", takeoverTimeout)
 	assert.Equal(t, result.Messages.Offered, result.Messages.Delivered)
 	assert.NoDirExists(t, runner.getPath("out", "swarmnet-work-0"))
 
