@@ -115,7 +115,7 @@ func (r *radioInterface) sendBeacon() {
 	interval := b.interval
 	isIdle := l.now-l.dataTime > idleTimeout && !l.tuning.DisableIdleBeacons
 	if r.kind == InterfaceMesh && l.isMeshFiltered {
-		interval = interval*sharedMeshBeaconFactor + r.getCrowdedBeaconDelay()
+		interval *= sharedMeshBeaconFactor
 	} else if r.kind == InterfaceMesh && (isIdle || r.hasCarrierSense) || l.self.IsHandheld() && (r.hasCarrierSense || len(l.table.up) > denseDroneCount) {
 		interval *= idleBeaconFactor
 	}

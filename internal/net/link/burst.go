@@ -229,7 +229,7 @@ func (b *burstTransport) getBatchTime() time.Duration {
 	case b.getMessageBacklog() >= b.policy.fullBatchBytes:
 		return b.local.now
 	case b.heldCount > 0:
-		dueTime = min(dueTime, b.holdEndTime, b.heldTime+min(hold, (time.Duration(b.getHoldsPerFrame())*hold+b.heldOffsetSum)/time.Duration(b.heldCount)))
+		dueTime = min(dueTime, b.holdEndTime, b.heldTime+min(hold, (time.Duration(b.policy.holdsPerFrame)*hold+b.heldOffsetSum)/time.Duration(b.heldCount)))
 	case dueTime == mesh.Never || b.queues[mesh.ClassControl].head != nil: // recordDatagram sees no beacon or requeued datagram
 		return b.local.now
 	}

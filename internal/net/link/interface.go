@@ -31,8 +31,6 @@ type radioInterface struct {
 	delays          [laneCount]delayEstimator // of all links on a shared channel
 	lossEventShare  float64                   // see isCollapsed
 	lossEventTime   time.Duration
-	isCrowded       bool // see Layer.SetHeardDroneCount
-	backlog         backlogMeter
 
 	estimator        rateEstimator
 	sampler          radioSampler

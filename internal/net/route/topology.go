@@ -76,8 +76,6 @@ type MeshSurroundings struct {
 	BusyShare float64
 	// SurgeShare is link.Layer.GetSurgeShare.
 	SurgeShare float64
-	// BacklogBytes is link.Layer.MeasureBatchBacklog.
-	BacklogBytes float64
 	// The longest distance and the weakest signal of the drones that the radio may have to address.
 	MaxRangeMetres, MinSignalDBm float64
 	// MaxSignalDBm is the signal of the nearest drone, which gets most second copies.
@@ -294,7 +292,7 @@ func (t *topology) setCopyPriority(priority int, now time.Duration) {
 
 func (t *topology) adaptRadio(now time.Duration) {
 	surroundings := MeshSurroundings{MaxSignalDBm: t.ranking[0].signalDBm, BusyShare: t.neighbors.layer.GetMeshBusyShare(), CopyPriority: t.copyPriority}
-	surroundings.SurgeShare, surroundings.BacklogBytes = t.neighbors.layer.GetSurgeShare(), t.neighbors.layer.MeasureBatchBacklog()
+	surroundings.SurgeShare = t.neighbors.layer.GetSurgeShare()
 	for _, h := range t.ranking {
 		if now-h.heardTime < rangeLifetime {
 			surroundings.HeardCount++
@@ -303,7 +301,6 @@ func (t *topology) adaptRadio(now time.Duration) {
 			surroundings.MaxRangeMetres, surroundings.MinSignalDBm = max(surroundings.MaxRangeMetres, h.rangeMetres), min(surroundings.MinSignalDBm, h.expectedDBm)
 		}
 	}
-	t.neighbors.layer.SetHeardDroneCount(surroundings.HeardCount)
 	if t.heardCount = surroundings.HeardCount; t.radio != nil {
 		t.radio.Adapt(surroundings)
 	}

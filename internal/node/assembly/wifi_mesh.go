@@ -6,7 +6,6 @@ import (
 	"math"
 	"math/bits"
 
-	"github.com/vuhara/swarmnet/internal/net/link"
 	"github.com/vuhara/swarmnet/internal/net/radio"
 	"github.com/vuhara/swarmnet/internal/net/route"
 )
@@ -28,7 +27,7 @@ const (
 	slowRateDBm = -82
 	// From crowdedCount drones, the radio uses only the rates in crowdedRateMask. Rate control would otherwise choose
 	// rates at which a third of the frames are lost to other senders, and a retry costs more than a short frame's bytes.
-	crowdedCount, crowdedRateMask = link.CrowdedDroneCount, 0b1111
+	crowdedCount, crowdedRateMask = 48, 0b1111
 	// weakLinksRateMask applies instead beside a third radio, which takes the strong links. The weak ones need wider windows too.
 	// See journal/two-channels.md.
 	weakLinksRateMask = 0b111
@@ -104,7 +103,6 @@ func (r *meshRadio) getSettings(surroundings route.MeshSurroundings) radio.Setti
 		}
 	}
 	if !isNarrow {
-		settings.Windows[radio.CategoryBestEffort] = divideWindow(settings.Windows[radio.CategoryBestEffort], getBatchPriority(surroundings))
 		dampSurge(&settings.Windows, surroundings)
 	}
 	if isNarrow && surroundings.HeardCount >= narrowCrowdedCount {
@@ -117,22 +115,9 @@ func (r *meshRadio) getSettings(surroundings route.MeshSurroundings) radio.Setti
 	return settings
 }
 
-// divideWindow halves window priority times. See journal/copy-priority.md.
-func divideWindow(window radio.ContentionWindow, priority int) radio.ContentionWindow {
-	return radio.ContentionWindow{Min: window.Min >> priority, Max: window.Max >> priority}
-}
-
-// getBatchPriority returns how often a crowded drone halves its window for batches. Its frames are full from such a backlog, so
-// sending them sooner adds none. See journal/starved-drones.md.
-func getBatchPriority(surroundings route.MeshSurroundings) int {
-	const halvingBytes, quarteringBytes = 30_000, 42_000
-	switch {
-	case surroundings.HeardCount < crowdedCount || surroundings.BacklogBytes < halvingBytes:
-		return 0
-	case surroundings.BacklogBytes < quarteringBytes:
-		return 1
-	}
-	return 2
+// divideWindow halves window copyPriority times. See journal/copy-priority.md.
+func divideWindow(window radio.ContentionWindow, copyPriority int) radio.ContentionWindow {
+	return radio.ContentionWindow{Min: window.Min >> copyPriority, Max: window.Max >> copyPriority}
 }
 
 // getMeshWindows returns contention windows in proportion to heardCount, so that the frames on the air at once do not grow with it.
