@@ -202,6 +202,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [A priority for late second copies](copy-priority.md)
 - [Blockages that the radio reports](failure-reports.md)
 - [Surges on the wide channels](surges.md)
+- [The drones in the middle, and routes that follow the load](starved-drones.md)
 - [The baseline on Wi-Fi](wifi-baseline.md)
 - [From one job a second to two hundred on Wi-Fi](wifi-capacity.md)
 - [Where the time goes](time-budget.md)

@@ -87,4 +87,4 @@ I did not divide the third channel into narrower ones, because the radar check o
 - **Bridges starve first.** At 230 jobs and 3,833 messages a second (seed 9804), under 0.3% of the messages of the first 24 s took over 3 s. Then the paths converged on a few links of 1.2 to 1.6 km in the middle.
   The worst carried 85 KB/s in 9 frames a second and 1.6% of the airtime, and its packets waited 2.4 s in the radio. Flow control then slowed every drone whose messages crossed it.
   Untried: a narrower window for only such a link, and a link cost that spreads the paths over parallel bridges. Both failed earlier when they applied to all links.
-- **Two blockages on one path.** A link notices one after about 1.2 s, and by estimate a third of the long paths meet one. The p99 is thus 2.2 s or more even far below the capacity. A driver's report of a failed frame would take a tenth of that time, and the model gives none.
+- **Two blockages on one path.** A link notices one after about 1.2 s, and by estimate a third of the long paths meet one. The p99 is thus 2.2 s or more even far below the capacity. A driver's report of a failed frame would take a tenth of that time, and the model gave none. [It now does](failure-reports.md), and [the untried ideas](starved-drones.md) have been tried.

@@ -47,6 +47,9 @@ Only the busy share reacts at once. No fixed level of it serves: it would act on
 The storm of the last two rows began after 14 s instead of 10, so that the mean had settled. The first version took the start of every load for a surge, but only in the middle, which raised the messages' p99 of the first 5 s from 3.3 to 5.7 s.
 Windows that are always twice as wide prevent the collapse too, but double the wait in the radios at an ordinary load (139 against 67 ms).
 
+Without a storm, `wifi.yaml` at 250 jobs a second (seed 12001, 30 s) had 99.88% of its jobs on time and 98.6% of its messages delivered with the damping, and 99.57% and 98.2% without. The messages' p99 of the first 15 s was worse with it:
+4.3, 8.2 and 15.7 s for each 5 s, against 3.3, 3.8 and 8.6 s. Both then reached 18 s. That is one run each, beyond the capacity. On `two_radio`, at 5,500 datagrams and 110 copies a second, the damping changed nothing.
+
 **Wrong guess:** that the backlog after a storm would drain faster if its drones took a narrower window, or moved their links to the third radio. Neither changed the p99 of 13 s, in this study without flow control.
 
 **Limits.** Linux [sets no windows](../docs/radios.md) on a mesh point, so field mode gains nothing from this. A storm in the first 10 s of a load is damped less at the edges.
