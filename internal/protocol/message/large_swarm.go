@@ -9,6 +9,9 @@ import (
 // In a large swarm on a shared mesh, the windows and timeouts of a small one collapse the mesh before the first far receipts return,
 // and the jobs with it. See journal/large-wifi-swarm.md.
 
+// minLargeSwarmWindow bounds the idle window, which shrinks by the swarm factor.
+const minLargeSwarmWindow = 2
+
 // getSwarmFactor returns mesh.GetSwarmFactor on a shared channel, and otherwise 1.
 func (p *port) getSwarmFactor() float64 {
 	factor := mesh.GetSwarmFactor(p.getPath().ReachableDroneCount)
@@ -16,6 +19,14 @@ func (p *port) getSwarmFactor() float64 {
 		return 1
 	}
 	return factor
+}
+
+// setSwarmFactor takes a result of getSwarmFactor. The window shrinks at once as that grows, as it does after a start.
+func (w *flowWindow) setSwarmFactor(factor float64) {
+	if factor > w.swarmFactor {
+		w.limit *= w.swarmFactor / factor
+	}
+	w.swarmFactor = factor
 }
 
 // stretchTimeout returns timeout, or more in a congested large swarm, where a repetition would follow the original into the same queues.

@@ -45,3 +45,20 @@ func TestCongestedLargeSwarmRepeatsUrgentMessagesLaterButNotMaydays(t *testing.T
 	require.Equal(t, usual, getTimeout(1000, time.Minute, true))
 	require.Greater(t, getTimeout(1000, time.Minute, false), 3*usual)
 }
+
+func TestWindowOfALargeSwarmIsSmallerBeforeTheFirstReceipt(t *testing.T) {
+	getLimits := func(droneCount int) (limit, nearLimit float64) {
+		s := newSwarmOfReportedSize(t, droneCount)
+		s.Disconnect(mesh.HandheldID(0), mesh.DroneID(1))
+		s.Filter = func(d harness.Datagram) bool { return getKind(d) != kindReply }
+		s.sendNumbered(0, 1, 16)
+		s.Run(2 * reviewInterval)
+		drone := s.drones[0]
+		return drone.flow.getLimit(drone.Custodian.Clock.Now()), drone.flow.getNearLimit(drone.Custodian.Clock.Now())
+	}
+	smallLimit, smallNearLimit := getLimits(mesh.LargeSwarmCount)
+	largeLimit, largeNearLimit := getLimits(1000)
+	require.Less(t, largeLimit, smallLimit/4)
+	require.GreaterOrEqual(t, largeLimit, float64(minLargeSwarmWindow))
+	require.Greater(t, largeNearLimit, 0.9*smallNearLimit, "a near message costs the same in any swarm")
+}

@@ -47,7 +47,7 @@ func (w *flowWindow) getNearLimit(now time.Duration) float64 {
 	if w.getResourceCalmTime(now) < congestionMemory {
 		return 0
 	}
-	return w.limit * computeOpenShare(max(w.means[pathNear].load-nearLoadMargin, w.means[pathLinked].load))
+	return w.limit * w.swarmFactor * computeOpenShare(max(w.means[pathNear].load-nearLoadMargin, w.means[pathLinked].load))
 }
 
 // nearRecipients is a sender's knowledge of the recipients whose messages pass its drone's backlog.
