@@ -13,7 +13,8 @@ import (
 )
 
 func TestRandomRecoveryTrials(t *testing.T) {
-	for _, seed := range []uint64{12002, 12012} {
+	// An outage and a jam on europe, from which the former rule for the paths did not recover.
+	for _, seed := range []uint64{13016, 13019} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			var log strings.Builder
