@@ -102,9 +102,13 @@ func (w *flowWindow) recordLongPath(hopCount int) {
 }
 
 // measureJobPressure returns a value from 0, if the drone sheds no job and none waits at the neighbors on links, to 1.
+// Each drone of a large, narrow mesh sees too few jobs to tell, so there the value rises to 1 with the size of the swarm.
 func measureJobPressure(links []mesh.Link, shedShare float64) float64 {
-	const fullWaitShare = 0.3
+	const fullWaitShare, minBlindCount, fullBlindCount = 0.3, 36, 100
 	pressure := shedShare / fullShedShare
+	if len(links) > 0 && links[0].NarrowBusyShare > 0 {
+		pressure += max(float64(links[0].ReachableDroneCount-minBlindCount)/(fullBlindCount-minBlindCount), 0)
+	}
 	for index := range links {
 		if links[index].HasStatusFlag(mesh.StatusHasWaitingJobs) {
 			pressure += 1 / (fullWaitShare * float64(len(links)))

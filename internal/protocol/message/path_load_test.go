@@ -79,9 +79,11 @@ func TestMessagesTakeTheSpareLoadOnlyWhileNoJobNeedsIt(t *testing.T) {
 		shedShare         float64
 		expectsCongestion bool
 	}{
-		"no job waits":  {links: []mesh.Link{{}, {}}},
-		"jobs wait":     {links: waiting, expectsCongestion: true},
-		"jobs are shed": {shedShare: fullShedShare, expectsCongestion: true},
+		"no job waits":     {links: []mesh.Link{{}, {}}},
+		"jobs wait":        {links: waiting, expectsCongestion: true},
+		"large and narrow": {links: []mesh.Link{{NarrowBusyShare: 0.3, ReachableDroneCount: 150}}, expectsCongestion: true},
+		"small and narrow": {links: []mesh.Link{{NarrowBusyShare: 0.3, ReachableDroneCount: 14}}},
+		"jobs are shed":    {shedShare: fullShedShare, expectsCongestion: true},
 	} {
 		w := newSharedWindow()
 		for range 50 {
