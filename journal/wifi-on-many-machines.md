@@ -52,3 +52,8 @@ Does `mass-mayday.yaml` meet its limits on real processes?
 | `mass-mayday.yaml` | Nothing lost, and the post's limit holds. The limits for all hands and for jobs do not. The handhelds' processes took 19 cores instead of 9, and the lag was 59 ms, so the run does not separate the protocol from its 50 handhelds in one process |
 
 1,000 drone processes were not run on this code.
+
+## After the work on overload
+
+**Questions.** Where does the time of `wifi.yaml` and `wifi-faults.yaml` go on real processes now? Where are the limits of each profile at full size, on three new seeds of 60 s, and those of 1,000 drones?
+The real processes need over 100 cores, and the full-size simulations about ten core-hours.
