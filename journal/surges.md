@@ -52,4 +52,17 @@ Without a storm, `wifi.yaml` at 250 jobs a second (seed 12001, 30 s) had 99.88% 
 
 **Wrong guess:** that the backlog after a storm would drain faster if its drones took a narrower window, or moved their links to the third radio. Neither changed the p99 of 13 s, in this study without flow control.
 
-**Limits.** Linux [sets no windows](../docs/radios.md) on a mesh point, so field mode gains nothing from this. A storm in the first 10 s of a load is damped less at the edges.
+## What stands in the way
+
+These runs are `wifi-faults.yaml` for 50 s with a drain of 5 s, on the unused seed 12011. The later commit also has new rules for admission, second copies and flow control. **The targets of 97% and 1 s are missed.**
+
+| | a851817e | With failure reports and this damping |
+|---|---|---|
+| Jobs on time; urgent p99 | 89.0%; 5.8 s | 94.1%; 1.7 s |
+| Messages delivered by the end | 64% | 77% |
+| Refused jobs outside the crowd: in the 10 s from the storm's start; in the next 15 s | 361; 155 | 112; 25 |
+| Refused jobs of the crowd: before the storm; from its start | 130; 428 | 130; 309 |
+
+The crowd has three quarters of the remaining refusals, and loses 15% of its jobs before the storm. The others now recover within 10 s. Packets still waited up to 19 s in one mesh radio, which cannot give them back, so far messages stay late.
+
+**Limits.** Linux [sets no windows](../docs/radios.md) on a mesh point, so field mode gets only [their substitute](linux-limits.md), with which no storm was measured. A storm in the first 10 s of a load is damped less at the edges.
