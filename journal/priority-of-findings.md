@@ -22,6 +22,8 @@ All are simulated on seed 12001, from the submission of the image to the post's 
 | `wifi-small.yaml` on `europe`, 10 jobs and 1,200 messages a second: the report's p50 | 1.35 s | 0.67 s |
 | `reports.yaml` for 8 s: p99 of findings; of other messages; of urgent ones | 730; 136; 84 ms | 620; 136; 86 ms |
 
+With the [new window](recovery-search.md), one report of 77 in the whole `wifi-faults.yaml` then took 31 s, as the radar began. The sender had delivered it only once, and now does so three times. The slowest of 79 then took 3.0 s, at 06a05d14.
+
 The last row is from the first version, which took the urgent class on every link. Links that share no channel transmit that class twice, so it is now used there only behind a queue.
 I found that because the first version failed `TestGrayFaultsShowInTheReport`: its five jobs on lossy links became too fast for the test's ratio.
 

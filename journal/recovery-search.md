@@ -44,3 +44,44 @@ The mesh's median busy share was 54% in both of the last rows. The old limit had
 
 **Near messages pass the window.** Two thirds of the scenario's messages go to the team or within 1 km, and take one or two hops against up to twenty. They waited behind far ones, in the drone and in the sender's credit.
 A sender knows no paths, and the reports are frozen, so it learns its near recipients from the time of their receipts.
+
+## Results
+
+The seeds from 13001 were new. The trials ran just before 06a05d14, whose later changes leave a swarm of 14 drones alone. "The former rule" is the message package of 76b68115 with the same generator. Its trials cost about twice as much, so I stopped them after 27.
+
+| | The former rule, 27 seeds | The new one, the same 27 | The new one, 200 seeds |
+|---|---|---|---|
+| Pass the oracle | 20 | 27 | **197** |
+| Recovered within 30 s of the disturbance | 18 | 22 | 168 |
+| The same, of those whose backlog allows it | 14 of 19 | 18 of 19 | **139 of 147** |
+
+**The target of 30 s on every seed is missed.** In 53 trials the bound on the backlog exceeds it. Seven of the other eight take 33 to 48 s, and the eighth is 13057. No trial broke P1 to P4.
+
+| Seed | Failure |
+|---|---|
+| 13057 | 42 s after an outage of 10 s, the p90 has recovered and the p99 is still 3.9 s |
+| 13170 | 83 s after an outage of 13 s on `europe` at 80%, the p99 is still 7.4 s |
+| 13188 | It recovers 32 s after a surge, and has a p90 of 6 s a minute later. I did not find out why, so it may be another stable state |
+
+The next two tables are single runs on seed 12001. The first also includes other layers' changes, which explain the jobs.
+
+| `wifi-faults.yaml` | Jobs on time | Message p50; p99 | Urgent p99 | Slowest report that was sent |
+|---|---|---|---|---|
+| a851817e | 92.2% | 11.2 s; 84 s | 4.2 s | 57 s |
+| 06a05d14 | 96.0% | 1.8 s; 66 s | 3.7 s | 3.0 s, of 79 |
+
+| `wifi-overload.yaml`, with a drain of 5 s | Jobs/s on time in the surge | On time from 3 s after it | Delivered of 88,300 | Urgent p99; slowest of 7 maydays at the post |
+|---|---|---|---|---|
+| The former rule | 32.5 | 97.2% | 32,412 | 4.0 s; 0.20 s |
+| A backlog yields only while jobs wait | 28.5 | **94.0%** | 45,402 | 4.6 s; 0.43 s |
+| And always on a large, narrow mesh, as built | 30.6 | 98.0% | 42,240 | 5.7 s; 0.47 s |
+
+I had assumed that the neighbors' flags show when jobs need the channel. With 20 jobs a second on 150 drones, they do not. The urgent p99 there is worse in this run; earlier seeds of the former rule had 3.7 to 7.5 s, so one seed does not show whether that is chance.
+
+## What stands in the way
+
+- **After an outage the mesh carries few messages for about 8 s, whatever the window.** It is 60 to 70% busy while the drones admit 50 to 70 messages a second of 440 (seed 12016). Custody's repairs, third copies and hand-overs run then, and I suspect the radios' slowest rates too.
+  At 80%, each such second adds four to the recovery.
+- **A link storm on 150 drones congests the mesh for about 25 s with closed windows.** The messages that were on their way wait in the radios of a few drones, for up to 18 s, and the mean round trip rises to 14 s. A window cannot take them back; the link layer would have to drop them.
+- **Far messages in `wifi-faults.yaml` still wait for a minute.** After the radar, an earlier version of the rule admitted about 2,400 of the 3,300 messages a second at a load of 1, so the scenario seems to exceed the capacity that is left.
+- A sender forgets its near recipients in a collapse, in which their receipts are late too. Their messages then wait with the far ones until one has passed.
