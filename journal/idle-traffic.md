@@ -82,6 +82,7 @@ With 16,700 handhelds, the directory's start follows: the mesh is 74% busy 2 s a
 
 In the first run, most recipients were still unknown, and lookups took up to 32,000 hops a second. In the second, the channel was 51% busy before the load began. Nearly all maydays still arrived within 0.4 s.
 A probable further cause is the area's edge: among 150 drones on 12 km, most of the 6 km in which a frame is sensed is empty, and among 1,000 it is not. `large.yaml`'s own load, with inputs of 400 KB that do not compress, was not run.
+[A later study](large-wifi-swarm.md) found the causes.
 
 ## Frames that were not saved
 

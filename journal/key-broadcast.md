@@ -35,3 +35,17 @@ and a handheld whose comparison is in progress, as after a handover, no longer g
 
 - That the handhelds' copies were the problem. They were half of it. The mesh at this load has no room for even one unicast copy to each drone within a few seconds, because flood links include long ones.
 - That a longer delay of the handhelds' comparisons would gain. Spreading them over 30 s instead of 4 s gave 96.2% instead of 95.8%, and left 17% of the handhelds without the table after 14 s.
+
+## Results
+
+| Scenario | Seed | Load | Jobs on time; without a revocation | Revocation at the last drone; at 99% of the handhelds | Own key, last | Whole table: median; last |
+|---|---|---|---|---|---|---|
+| `wifi.yaml` | 12011 | 60 s | 99.33%; not run | 0.15; 0.2 s | 6.4 s | 6.4; 14.0 s |
+| `wifi.yaml`, before that day's changes of the jobs | 12002 | 30 s | 96.1%; 97.4% | 0.3; 0.5 s | 6.0 s | 6.2; 13.5 s |
+| `wifi-europe.yaml` | 12004 | 20 s | 89.7%; 99.5% | 0.3; 0.45 s | 9.9 s | 8.4; 15.9 s |
+| `wifi-small.yaml` | 12004 | 20 s | 99.9%; 100% | 0.1; 0.2 s | 1.1 s | 0.6; 2.7 s |
+
+A revocation thus costs 60 to 110 jobs. That is within one point of a minute's jobs on three radios, and three points on Europe's channels, where 50 drones share each access channel.
+A message to all hands from a handheld that has the whole table, such as the publisher, waits at each recipient until that has its own key.
+
+Handhelds of the previous release apply the broadcasts, but compare their set after each. With that behavior on all 2,500, the first table's run had 86.1% of its jobs on time, and all got their keys. That was imitated in today's source, and not run with the released binary.

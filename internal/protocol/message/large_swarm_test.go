@@ -54,7 +54,7 @@ func TestWindowOfALargeSwarmIsSmallerBeforeTheFirstReceipt(t *testing.T) {
 		s.sendNumbered(0, 1, 16)
 		s.Run(2 * reviewInterval)
 		drone := s.drones[0]
-		return drone.flow.getLimit(drone.Custodian.Clock.Now()), drone.flow.getNearLimit(drone.Custodian.Clock.Now())
+		return drone.flow.getLimit(drone.Clock.Now()), drone.flow.getNearLimit(drone.Clock.Now())
 	}
 	smallLimit, smallNearLimit := getLimits(mesh.LargeSwarmCount)
 	largeLimit, largeNearLimit := getLimits(1000)
