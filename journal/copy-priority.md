@@ -47,6 +47,35 @@ The later refusal uses time that clients already waited: the service gives a job
 
 The fourth row had 95.0% over the whole 90 s, against 92.2% at a851817e. Seven of its admitted jobs failed, against one. The six that I traced had waited in the queue of a drone that was killed. Hence the last row, which had two in place of those six.
 
+## The throttle beside a third radio
+
+Runs of 60 s on new seeds then had only 98.4, 98.8 and 98.9% (12006 to 12008). On the last, four drones in the middle were throttled to a job in 1 to 4 s for most of the run. Their copies were late however few they sent.
+A copy now counts as late 0.2 s later, and the interval is at most eight airtimes.
+
+| Run | Before | After |
+|---|---|---|
+| Seed 12008, the first 30 s | 98.58% | 99.44% |
+| Seed 12007, 60 s | 98.75% | 98.95% |
+| 550 jobs and 3,000 messages a second, 15 s: jobs; messages delivered; slowest mayday | 83.6%; 45%; 79 ms | 82.7%; 34%; 153 ms |
+
+On `wifi-two-radio.yaml` at 400 jobs and 1,000 messages a second (14 s), every relaxation cost something and gained nothing. At its own load, it had 98.4% with the first one and 98.6% at a851817e. So a drone without a third radio keeps the old throttle.
+
+| Two radios | Jobs on time | Messages delivered | Slowest of four maydays |
+|---|---|---|---|
+| The old throttle | 69.7% | 50% | 85 ms |
+| From 60% busy, by the neighbors' mean | 68.2% | 44% | 133 ms |
+| And at most eight airtimes | 68.6% | 31% | 980 ms |
+
+## The result, and its cost
+
+| `wifi.yaml`, 60 s, at about bc279110 | Jobs on time | Job p99 | Messages delivered a second | Urgent p99 | Mayday p99: post; all hands |
+|---|---|---|---|---|---|
+| Seed 12009 without the priority and with the old throttle | 97.91% | | 5,054 | 1.1 s | 0.56; 1.0 s |
+| Seed 12009 | 99.74% | 1.3 s | 4,664 | 1.6 s | 1.2; 1.2 s |
+| Seed 12010 | 99.39% | 1.5 s | 4,090 | 1.5 s | 0.17; 0.22 s |
+
+The deliveries count each recipient. Beyond the messages' capacity, the jobs that are no longer refused take about 8% from them. A mayday's p99 is the slowest of about 37, so one pair of runs does not show whether that changes.
+
 ## What failed
 
 *Slow uploads* are those over 0.6 s. Seed 12003 has 68 to 76 of 4,460 in its first 15 s.
@@ -62,3 +91,9 @@ The fourth row had 95.0% over the whole 90 s, against 92.2% at a851817e. Seven o
 | A throttle of at most twice the copy's airtime | At 550 jobs a second, 75.6% on time instead of 83.6%, and 43% fewer messages. So the throttle stays |
 
 Aborting a hopeless upload was not built. In the crowd, refused uploads take 29% of the time of all uploads, but the driver usually has the whole input by then, and [cannot return it](bugs/bug-675-refused-upload-keeps-sending.md).
+
+## What stands in the way
+
+- **Access channels.** On seed 12006, half of the refusals were on one channel, whose cells did not sense each other. On seed 12003, the worst cell's frames lost 19% of their packets alone, and 50% in all. The seven channels that a drone can enter in flight had no room nearby.
+- **The crowd of `wifi-faults.yaml`.** Of 891 jobs that were not on time in 90 s, 630 were refused during an upload or behind one. The crowd is then 0.9 to 1.8 km from its drones. With 25 drones, the same crowd has 99.6% on time.
+- **The last 15 s of seed 12007.** Many drones' copies are late at once, with either throttle, and urgent messages take 4.8 s. I did not find the cause.

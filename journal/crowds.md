@@ -29,7 +29,7 @@ With the events, for 42 s:
 | As on any drone | 66% | 52% | 97.6% | 90.3% | 68% |
 | Divided by the weight, at most by 4 | 91% | 73% | 96.2% | 92.6% | 59% |
 
-The crowd's further copies take airtime from messages and from the others. `wifi.yaml` at 270 jobs and 4,000 messages a second had 98.7% with it and 98.2% without (seed 9602, 14 s).
+[A priority by age](copy-priority.md) has since replaced that rule. The crowd's further copies take airtime from messages and from the others. `wifi.yaml` at 270 jobs and 4,000 messages a second had 98.7% with it and 98.2% without (seed 9602, 14 s).
 
 After the crash of a crowd's drone, its handhelds had a link again in 1.2 s, and then corrected their choices all at once. They now spread that over 60 ms for each handheld of the lost drone.
 
