@@ -92,6 +92,17 @@ My first rate gave every repeat to a waiting empty result, so a result with dete
 | 12102 | 455, 462 | 119, 122 | 0.074, 0.091 | 0.081 |
 | 12103 | 450, 451 | 116, 118 | 0.072, 0.083 | 0.074 |
 
+The same at bc279110, which also has the other speed work of this release. Its drones did 15 to 21% of their repeats. The hypervisor withheld 25 processor seconds from its two runs of seed 12303, and at most 6 from any others.
+
+| Seed | Job p99, ms | Message p99, ms | Cores per drone | The same without repeats | Cores for handhelds |
+|---|---|---|---|---|---|
+| 12301 | 457, 447 | 119, 119 | 0.068, 0.078 | 0.073 | 7.1, 8.2 |
+| 12302 | 437, 435 | 117, 117 | 0.070, 0.075 | 0.079 | 6.9, 7.6 |
+| 12303 | 456, 466 | 121, 123 | 0.073, 0.082 | 0.088 | 7.1, 8.3 |
+
+The targets for latency hold in both series: a median job p99 within 5%, and no message p99 of twice its neighbor's. **The target of 10% for processor time outside idle repeats is not shown.**
+The median is 2% above the two undisturbed runs of f8f3d34d in the first series, and 12% above in the second. Two runs there took more without repeats than with them, so the noise is at least 5%.
+
 On a host with a load of 50 to 70, three simultaneous runs of `small-host.yaml` without repeats still took **11% more** for a drone than f8f3d34d, and 16% more for the handhelds. a851817e took 18% and 23% more in one such run.
 
 ## 1,000 drones
@@ -126,6 +137,7 @@ and the review of all directory records (0.001 core). Those were left.
 
 ## Open
 
+- A drone takes about 10% more processor time than at f8f3d34d, without repeats, and the handhelds about 15%. The profile is flat; see "Not done".
 - A neighbor's scans for an excluded drone ignore a busy host.
 - A drone has about 20 MB more resident memory than at f8f3d34d, of which 8 MB are for repeats. The largest of `large.yaml` had 101 MB.
 - Without `/proc/stat`, as on macOS, only the lag shows a busy host.
