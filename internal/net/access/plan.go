@@ -53,7 +53,7 @@ type channelPlan struct {
 	channelMap  channelMap         // zero unless the drone follows it
 	region      region
 	hasRegion   bool
-	isDense     bool // see denseScale
+	isDense     bool // see denseMapFactor
 	isCrowded   bool // the drone has left its channel for a crowd
 	stayEndTime time.Duration
 }

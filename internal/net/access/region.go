@@ -19,8 +19,8 @@ const (
 	// region thus loses the drones at its border.
 	busyCostM, ordinaryBusyShare = 3000, 0.3
 	// A dense fleet would fit into a few regions, and leave the other channels unused. A drone with denseNeighborCount others within
-	// denseDistanceM follows a map at denseScale, until fewer are within sparseDistanceM. See journal/dense-fleets.md.
-	denseNeighborCount, denseDistanceM, sparseDistanceM, denseScale = 7, 800, 1100, 0.5
+	// denseDistanceM follows a map at denseMapFactor, until fewer are within sparseDistanceM. See journal/dense-fleets.md.
+	denseNeighborCount, denseDistanceM, sparseDistanceM, denseMapFactor = 7, 800, 1100, 0.5
 	// With fewer than minDenseChannelCount channels, the smaller map refused more jobs.
 	minDenseChannelCount = 7
 )
@@ -72,7 +72,7 @@ func (m channelMap) isDenseWith(nearCount int) bool {
 // scaleForDensity returns m, or its smaller form if isDense is set.
 func (m channelMap) scaleForDensity(isDense bool) channelMap {
 	if isDense {
-		m.spacingM *= denseScale
+		m.spacingM *= denseMapFactor
 	}
 	return m
 }
