@@ -49,3 +49,4 @@ It thereby follows every rule that widens the windows. Field mode always does so
 | `wifi-small.yaml`'s layout and load on Linux's channels, seed 12005, 15 s | 92.6%; 7.0 s; 3.3 s | 92.6%; 4.3 s; 0.22 s |
 
 The capacity is thus about 120 jobs and 2,000 messages a second. Above that the mesh channel limits the messages: it is 46% busy at 150 jobs a second, and the third channel 19%.
+At 651c5d00, on the unused seed 12013 for 30 s, 120 jobs a second kept all limits (99.2%; 2.4 s; 0.41 s), and 130 did not (98.7%; 2.7 s; 0.41 s).

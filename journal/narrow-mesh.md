@@ -85,3 +85,28 @@ With fixed intervals, all drones granted in waves 5.4 s apart, so the intervals 
 
 The mesh channel delivers 9 to 10 Mbit/s, summed over all hops, and the whole load is at the limit of it and the access paths together. For 30 s at f8e38daf's settings, seed 9701 has 99.1% of its jobs on time and a message p99 of 2.3 s.
 Seed 9702 has 96.0% and 4.8 s. Most of its refusals are jobs that are not on two drones after 1.6 s.
+
+## The last 2% of the jobs
+
+At 651c5d00, with the other changes to the directory, the flow control and the refusals, `wifi-europe.yaml` still misses its whole load. Each run lasts 30 s.
+
+| Jobs/s; messages/s | Seed | On time | Message p99 | Urgent p99 |
+|---|---|---|---|---|
+| 30; 500, at a851817e | 12001 | 97.2% | 3.1 s | 0.65 s |
+| 30; 500 | 12001; 12011; 12012 | 98.4; 98.7; 98.1% | 4.1; 2.2; 2.6 s | 0.50; 0.75; 0.76 s |
+| 24; 400 | 12012; 12014 | 98.9; 99.6% | 2.0; 1.8 s | 0.37; 0.44 s |
+
+A trace of seed 12001 showed where the refusals are. Most were uploads at 7 to 12 dB of SNR, which had 2.4 to 4 Mbit/s while on the air, and were on the air for about a third of the time.
+Each of the three access channels has over 50 drones, which send 3,200 to 4,300 frames a second on it. Of the handhelds' RTS frames, 42% failed, and so did 23% of their bulk frames, mostly through frames of drones.
+The drones' frames between each other are a part of that, and the mesh cannot take them back.
+
+| Option | On time | Against |
+|---|---|---|
+| A preference of 18 dB instead of 26 for the paths on access channels; seeds 12011 and 12012 | 98.8; 95.4% | 98.7; 98.1% |
+| The rates and the cost of the busy share [of ruins](ruins.md#what-was-built-1); the same seeds | 98.1; 97.0% | 98.7; 98.1% |
+| Three rate masks with smaller margins; seed 12001, 20 s | 96.2; 97.1; 97.9% | 97.4% |
+| No isolation term in the score; the same | 96.2%, and a message p99 of 4.8 s | 97.4%; 3.1 s |
+| A bulk window of at most 31 slots below 15 dB; the same | 96.2% | 97.4% |
+| Uploads below 12 dB as broadcasts; the same | 96.9% | 97.4% |
+
+**Wrong guess: that a handheld far from its drone does not learn of a nearer one,** since the drone lists only its own 12 nearest. Of 585 reviews with a drone that was 3 dB nearer, 568 knew one about as near as an eligible candidate. The score's other terms and the postponements remain as causes.

@@ -112,6 +112,11 @@ Seed 12002 ran for 30 s, and gains little. These builds also had a longer silenc
 The fourth change is an initiation every 100 ms. By itself it cut the outages of 0.8 to 3 s from 109 to 77, in builds with the broadcasts below.
 On the unused seed 12004, for 30 s, the four took the jobs on time from 86.1% to 91.3%, and the message p99 from 5.1 to 2.4 s. The urgent p99 was 17 s before and 16 s after.
 
+| 30 s, with all other changes up to 651c5d00 | a851817e: on time; message p99; urgent p99 | 651c5d00 |
+|---|---|---|
+| Seed 12001 | 79.3%; 4.3 s; 15 s | 89.0%; 2.1 s; 10 s |
+| Unused seed 12015 | 91.9%; 2.1 s; two deliveries of maydays missing after 15 s of drain | 94.3%; 1.8 s; the same. With a longer drain all arrived, and the p99 was 45 s |
+
 The faster rates first applied to every weak link. They gained nothing on `wifi-europe.yaml`, and `wifi.yaml` at 260 jobs/s had 99.6% instead of 99.8%, so they need the common loss of ruins.
 
 ### What failed
