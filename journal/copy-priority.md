@@ -73,6 +73,8 @@ On `wifi-two-radio.yaml` at 400 jobs and 1,000 messages a second (14 s), every r
 | Seed 12009 without the priority and with the old throttle | 97.91% | | 5,054 | 1.1 s | 0.56; 1.0 s |
 | Seed 12009 | 99.74% | 1.3 s | 4,664 | 1.6 s | 1.2; 1.2 s |
 | Seed 12010 | 99.39% | 1.5 s | 4,090 | 1.5 s | 0.17; 0.22 s |
+| Seed 12011 | 99.43% | 1.4 s | 4,706 | 1.2 s | 0.61; 1.2 s |
+| `wifi-faults.yaml`, seed 12012, 90 s | 97.64% | | 3,921 | 0.69 s | 0.31; 0.45 s |
 
 The deliveries count each recipient. Beyond the messages' capacity, the jobs that are no longer refused take about 8% from them. A mayday's p99 is the slowest of about 37, so one pair of runs does not show whether that changes.
 
@@ -95,5 +97,5 @@ Aborting a hopeless upload was not built. In the crowd, refused uploads take 29%
 ## What stands in the way
 
 - **Access channels.** On seed 12006, half of the refusals were on one channel, whose cells did not sense each other. On seed 12003, the worst cell's frames lost 19% of their packets alone, and 50% in all. The seven channels that a drone can enter in flight had no room nearby.
-- **The crowd of `wifi-faults.yaml`.** Of 891 jobs that were not on time in 90 s, 630 were refused during an upload or behind one. The crowd is then 0.9 to 1.8 km from its drones. With 25 drones, the same crowd has 99.6% on time.
+- **The crowd of `wifi-faults.yaml`.** Of the 891 jobs of seed 12001 that were not on time in 90 s, 630 were refused during an upload or behind one. The crowd is then 0.9 to 1.8 km from its drones. With 25 drones, the same crowd has 99.6% on time.
 - **The last 15 s of seed 12007.** Many drones' copies are late at once, with either throttle, and urgent messages take 4.8 s. I did not find the cause.
