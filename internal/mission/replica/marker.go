@@ -3,7 +3,6 @@ package replica
 import (
 	"encoding/json"
 	"slices"
-	"strings"
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/mission/event"
@@ -11,7 +10,7 @@ import (
 )
 
 // Invariant: whoever has a marker gets its later edits and its deletion, unless their sender has chosen other addressees.
-// An edit without addresses goes to the scopes of all edits that its author has, apart from those to which it would disclose
+// An edit without addresses goes to the scopes of all edits that its author has, apart from those to which it could disclose
 // another edit's text. A deletion without addresses is also a status event, so its header reaches all other readers.
 
 // markerClockStep is the least distance between the clocks of a change and of the edit that it follows. A repetition adds
@@ -60,30 +59,26 @@ func listMarkerTexts(body []byte) []string {
 	return []string{marker.Name, marker.Remarks}
 }
 
-// listInheritedScopes returns the scopes of edits that may read body. If body repeats a text of one of edits, a scope
-// must have got that text: TAK sends the whole marker when a person only moves it.
+// listInheritedScopes returns the scopes of edits that may read body. TAK sends the whole marker, so a text of body may be
+// a rewording of that of any of edits. A scope must therefore have got every text of body, or else every text of edits.
 func listInheritedScopes(edits []*event.Record, body []byte) (scopes []event.Scope) {
-	texts, joinedTexts := make([][]string, len(edits)), make([]string, len(edits))
+	texts := make([][]string, len(edits))
 	for index, edit := range edits {
-		texts[index] = listMarkerTexts(edit.Body)
-		joinedTexts[index], scopes = strings.Join(texts[index], "\n"), append(scopes, edit.Scopes...)
+		texts[index], scopes = listMarkerTexts(edit.Body), append(scopes, edit.Scopes...)
 	}
-	newText := strings.Join(listMarkerTexts(body), "\n")
-	for _, text := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(texts...)))) {
-		if text == "" || !strings.Contains(newText, text) {
-			continue
-		}
-		var readers []event.Scope
+	bodyTexts, editTexts := listMarkerTexts(body), slices.Concat(texts...)
+	return slices.DeleteFunc(scopes, func(scope event.Scope) bool {
+		receivedTexts := map[string]bool{"": true}
 		for index, edit := range edits {
-			if strings.Contains(joinedTexts[index], text) {
-				readers = append(readers, edit.Scopes...)
+			if slices.Contains(edit.Scopes, scope) || slices.Contains(edit.Scopes, event.All) {
+				for _, text := range texts[index] {
+					receivedTexts[text] = true
+				}
 			}
 		}
-		if !slices.Contains(readers, event.All) {
-			scopes = slices.DeleteFunc(scopes, func(scope event.Scope) bool { return !slices.Contains(readers, scope) })
-		}
-	}
-	return scopes
+		isMissing := func(text string) bool { return !receivedTexts[text] }
+		return slices.ContainsFunc(bodyTexts, isMissing) && slices.ContainsFunc(editTexts, isMissing)
+	})
 }
 
 // addRecipients makes request reach the members of scopes. A repair serves those for whom the message has no space.

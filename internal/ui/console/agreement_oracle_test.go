@@ -20,22 +20,33 @@ import (
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 )
 
-// listMarkerAddresses returns the addresses and the authors of the edits of the marker uid that sender has.
+// listMarkerAddresses returns the addresses that have got the text of each edit of the marker uid that sender has. All texts differ.
 func (h *history) listMarkerAddresses(sender *commandPost, uid string) (addresses []string) {
 	waitUntilIdle()
 	ids, err := sender.ListTopic(h.t.Context(), "marker/"+uid)
 	require.NoError(h.t, err)
-	for _, id := range ids {
-		edit := h.findRoot(id.String())
-		addresses = append(append(addresses, edit.addresses...), id.Sender.ID.String())
-		if edit.hasDefaultAudience {
-			addresses = append(addresses, "Ana@"+id.Sender.ID.String())
+	edits, err := sender.ReadEvents(h.t.Context(), ids)
+	require.NoError(h.t, err)
+	for _, edit := range edits {
+		for _, scope := range edit.Scopes {
+			lacksText := func(other *event.Record) bool {
+				return other.Body != nil && !slices.Contains(other.Scopes, scope) && !slices.Contains(other.Scopes, event.All)
+			}
+			switch {
+			case slices.ContainsFunc(edits, lacksText):
+			case scope.Kind == event.ScopeHandheld:
+				addresses = append(addresses, scope.Handheld.String(), "Ana@"+scope.Handheld.String())
+			case scope.Kind == event.ScopePerson && scope.Name != "":
+				addresses = append(addresses, scope.Name+"@"+scope.Handheld.String())
+			default:
+				addresses = append(addresses, formatScopes([]event.Scope{scope})...)
+			}
 		}
 	}
 	return addresses
 }
 
-// sendUnaddressedEdit sends marker as TAK does without destinations. Everybody who has an edit that sender has may read it.
+// sendUnaddressedEdit sends marker as TAK does without destinations. Everybody who has all edits that sender has may read it.
 func (h *history) sendUnaddressedEdit(sender *commandPost, marker client.Marker) {
 	connected := h.radio.Swap(nil) // no repair brings a further edit in between
 	defer h.radio.Store(connected)

@@ -186,10 +186,32 @@ func TestUnaddressedEditGivesAPrivateTextToNoEarlierReader(t *testing.T) {
 				}
 				m.requireTextNotStored(m.nodes[3], "morphine")
 				require.Equal(m.t, "morphine, bandages", m.nodes[0].listIncidents("")[0].Text)
-				m.sendMarkerEdit(markerEdit{0, "closed", ""})
+				m.sendMarkerEdit(markerEdit{0, "open", ""})
 				m.deliverAll()
-				require.Equal(m.t, "closed", m.nodes[3].listIncidents("")[0].Text)
+				require.Equal(m.t, m.nodes[0].listIncidents("")[0].Marker.Version, m.nodes[3].listIncidents("")[0].Marker.Version)
 			})
 		})
+	}
+}
+
+func TestUnaddressedEditGivesARewordedPrivateTextToNoEarlierReader(t *testing.T) {
+	for _, addresses := range []string{allHands, "south", "h3"} {
+		for name, laterEdits := range map[string][]markerEdit{
+			"reader":                {{1, "morphine 5 mg", ""}},
+			"author":                {{0, "morphine 5 mg", ""}},
+			"team mate":             {{1, "needs morphine", ""}, {2, "morphine 5 mg", ""}},
+			"device with old state": {{0, "closed", addresses}, {1, "morphine 5 mg", ""}},
+		} {
+			t.Run(addresses+" "+name, func(t *testing.T) {
+				runMission(t, func(m *mission) {
+					for _, edit := range append([]markerEdit{{0, "open", addresses}, {0, "open", "north"}, {0, "needs morphine", "h1"}}, laterEdits...) {
+						m.sendMarkerEdit(edit)
+						m.deliverAll()
+					}
+					m.requireTextNotStored(m.nodes[3], "morphine")
+					require.Equal(m.t, "morphine 5 mg", m.nodes[0].listIncidents("")[0].Text)
+				})
+			})
+		}
 	}
 }
