@@ -14,9 +14,8 @@ An independent test of the rows 644, 645, 646, 654 and 666, with separate proces
 
 ## Attestation
 
-It still narrows the released promise "no handheld forges another's event" more than the fix needs. The fix concerns stores of formats 1 to 4, but `replica.getTrust` accepts
-an attestation in every mission that has a revoked post. By the code, a captured handheld can then assign its own incident to anybody, with any answer, in that post's name.
-An unmodified handheld attests only what it has imported. A narrower rule needs the roster to say which posts ran formats 1 to 4.
+It narrowed the released promise "no handheld forges another's event" more than the fix needs: a captured handheld could assign its own incident to anybody, with any answer, in a revoked post's name.
+A rescuer now attests only a closure or an acknowledgement; see [645](bugs/bug-645-rescuers-and-posts-disagree.md).
 
 ## What held
 

@@ -12,6 +12,7 @@ Independent tests of the mission log and of upgrades found these, and the random
 | An assignee had another position than the posts | A closure that also named a private mayday joined a closed mayday to an open one | `fold.separateClosed` |
 | A post that was replaced during an upgrade reopened incidents | Only a post could attest an imported action | A rescuer attests a revoked post's actions on its own roots, as an extension if they name others too |
 | A rescuer's attestation could release the assignee of a finding that another rescuer had reported too. A test of the fix above found this in process | A change of the assignee also applies to the other roots of the assignment | `fold.findOverrulingAction` skips what a rescuer has attested. A bound on the clock failed, because a rescuer with format 4 can have a newer post's action |
+| A rescuer could forge an assignment or an answer on its own incident in any mission with a revoked post. The same test found this | `replica.getTrust` accepted a whole action | It accepts only an extension without a body and an assignee, and a verdict only in a closure: a forged `not_person` refuted another rescuer's merged sighting. The fold ignores one whose action it has, which would else apply a genuine assignment to a further root |
 
 ## Options
 
@@ -20,6 +21,9 @@ Independent tests of the mission log and of upgrades found these, and the random
 | A flag for actions that keep the assignee, with a second order in the fold | Rejected on paper. The sixth release and programs that use `Response.Compare` would choose another winner. They agree on the larger clock |
 | Give a root's readers the assignee's updates | Rejected on paper. A closed finding has none, and a moving mayday has one every 5 s |
 | End an assignment once all named sightings are withdrawn | Rejected on paper. A valid sighting of the same person may wait for the post's update, and its assignee would be stopped |
+| Accept an attestation only on a blank disk, or only for an imported root | Rejected on paper. Posts that accept different events never have equal sets, and a rescuer can sign any new root as imported |
+| Attest only closures | Rejected on paper. An incident that was reopened would be closed on the new post |
+| Accept no rescuer's attestation | Rejected. Every closed incident would reopen on the new post, while a forger can close only what it has sent |
 | Accept any rescuer's attestation of a revoked post | Rejected. A captured handheld could end other people's maydays |
 
 ## Cost
@@ -36,6 +40,9 @@ Seed 1214 found a third: a handheld without the original action took its time fr
 
 ## Open
 
+- A new post gets an imported assignment as an acknowledgement. `TestPostThatIsRevokedAfterTheImport…` now expects that, and `TestKnownIssueReplacementLacksAnImportedAssignee` has its former assertion.
+  With separate processes, the row's own case is therefore only partly fixed: the mayday is closed on the new post, but the finding reads `acknowledged` there and `assigned` on the rescuers.
+- A forged acknowledgement or closure of the forger's own roots is still accepted, and the acknowledgement also shows on an unassigned finding with several senders. Refusing it needs the roster to say which posts ran formats 1 to 4.
 - Seed 1179 of the random histories showed another person's position once, after a restore of a disk whose phone was paired with `same_person`. By its log that is the known issue `SamePersonContinues…`; it was not traced further.
 - The oracle accepts any status on a rescuer while the posts show the incident as `new`, because the further root may be one that the rescuer may not read.
 - Two findings that were assigned separately still keep both assignees until the next action.

@@ -32,6 +32,8 @@ func (f *folder) addExtensions(extensions []*event.Record) {
 				}}
 				action.ActionID, substitutes[key] = message.ID{}, action
 			}
+		} else if f.hasRescuerWitness(extension) { // action decides only the roots that it names itself
+			continue
 		}
 		for _, named := range extension.Names {
 			id := f.getOriginalID(named)
@@ -65,13 +67,14 @@ func isAssignment(action *event.Record) bool {
 	return action != nil && action.Assignee != "" && !isClosure(action)
 }
 
+func (f *folder) hasRescuerWitness(e *event.Record) bool {
+	return e.GetSigner() != e.GetAuthor() && !f.Roster.GetContact(e.Witness).IsCommandPost
+}
+
 // isAttestedByRescuer reports whether a rescuer's signature applies action to the root id. It then decides no other root.
 func (f *folder) isAttestedByRescuer(action *event.Record, id message.ID) bool {
-	hasRescuerWitness := func(e *event.Record) bool {
-		return e.GetSigner() != e.GetAuthor() && !f.Roster.GetContact(e.Witness).IsCommandPost
-	}
-	return hasRescuerWitness(action) || slices.ContainsFunc(f.extensions[id], func(extension *event.Record) bool {
-		return extension.ActionID == action.ID && hasRescuerWitness(extension)
+	return f.hasRescuerWitness(action) || slices.ContainsFunc(f.extensions[id], func(extension *event.Record) bool {
+		return extension.ActionID == action.ID && f.hasRescuerWitness(extension)
 	})
 }
 

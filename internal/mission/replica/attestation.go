@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/mission/event"
@@ -24,14 +25,14 @@ const (
 	trusted
 )
 
-// getTrust ranks the signer of e. A command post can attest the message of any handheld. A rescuer can attest only what a
-// revoked post has decided on that rescuer's own roots, which it could end or disclose itself.
+// getTrust ranks the signer of e. A command post can attest the message of any handheld. A rescuer can attest only that a
+// revoked post has acknowledged or closed that rescuer's own roots, which it could end or send again itself.
 func (r *Replica) getTrust(e *event.Event) int {
 	contacts := r.config.GetRoster()
 	switch {
 	case e.GetSigner() == e.GetAuthor() || contacts.GetContact(e.Witness).IsCommandPost:
 		return trusted
-	case concernsOnlyWitness(e) && contacts.GetContact(e.GetAuthor()).IsRevoked:
+	case isStatusOfWitnessRoots(e) && contacts.GetContact(e.GetAuthor()).IsRevoked:
 		return trustedForOwnRoots
 	}
 	return untrusted
@@ -40,9 +41,19 @@ func (r *Replica) getTrust(e *event.Event) int {
 // isTrusted reports whether other handhelds accept the signer.
 func (r *Replica) isTrusted(e *event.Event) bool { return r.getTrust(e) > untrusted }
 
-func concernsOnlyWitness(e *event.Event) bool {
-	return e.Kind == event.KindAction && e.Witness != 0 && (!e.IsExtension() || e.ActionID.Sender.ID == e.GetAuthor()) &&
+// isStatusOfWitnessRoots reports whether e is an extension without a body and an assignee that names only roots of e.Witness.
+func isStatusOfWitnessRoots(e *event.Event) bool {
+	return e.IsExtension() && e.ActionID.Sender.ID == e.GetAuthor() && len(e.BodyHash) == 0 && e.Decision == restrictDecision(e.Decision) &&
 		!slices.ContainsFunc(e.ListSubjects(), func(id message.ID) bool { return id.Sender.ID != e.Witness })
+}
+
+// restrictDecision returns the part of decision that a rescuer may attest. An assignment becomes an acknowledgement, because
+// omitting it would let an earlier closure decide. That has no verdict, which would apply to other senders' merged sightings.
+func restrictDecision(decision event.Decision) event.Decision {
+	if decision.Status == client.ResponseClosed {
+		return event.Decision{Status: client.ResponseClosed, Verdict: decision.Verdict, ActionID: decision.ActionID}
+	}
+	return event.Decision{Status: client.ResponseAcknowledged, ActionID: decision.ActionID}
 }
 
 // listOwnNames returns the roots of the imported action that this handheld has sent.
@@ -56,22 +67,18 @@ func deriveEventID(author mesh.NodeID, purpose string, source message.ID) messag
 	return message.ID{Sender: mesh.Peer{ID: author, Incarnation: mesh.Incarnation(binary.BigEndian.Uint64(digest[:]))}, Sequence: 1}
 }
 
-// offerAttestedAction attests an action that also names the roots of others as an extension to this handheld's own.
+// offerAttestedAction attests the status of action as an extension to this handheld's own roots.
 func (t *transaction) offerAttestedAction(action *storedEvent) {
 	r := t.replica
-	if r.isTrusted(&action.Event) {
-		t.indexEvent(action)
-		return
-	}
 	part := action.Event
 	part.ID, part.ActionID, part.PositionID = deriveEventID(part.GetAuthor(), "attested by "+r.self.String(), part.ID), part.ID, message.ID{}
-	part.Names = r.listOwnNames(&part)
+	part.Names, part.Decision = r.listOwnNames(&part), restrictDecision(part.Decision)
 	record := event.Sign(part, nil, r.config.Signer)
 	record.ReceivedAt = action.ReceivedAt
 	t.addEvent(&input{record: record, isImported: true})
 }
 
-// getAttestedLink names the list of the actions of post that become trusted with its revocation.
+// getAttestedLink names the list of the actions of post that this handheld attests after its revocation.
 func getAttestedLink(post mesh.NodeID) string { return "attested/" + post.String() }
 
 // listAttestedAction takes each indexed event, and lists it if its revoked author may need this handheld as a witness.

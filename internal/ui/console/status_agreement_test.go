@@ -135,7 +135,9 @@ func TestPostThatIsRevokedAfterTheImportHasItsActionsPassedOn(t *testing.T) {
 		m.revoke(firstPost)
 		replacement := m.enrollEmptyPost("Replacement")
 		m.deliverAll()
-		require.Equal(m.t, []string{"mayday h1 active assigned h3"}, summarizeIncidents(replacement.listIncidents("")))
+		require.Equal(m.t, []string{"mayday h1 active acknowledged"}, summarizeIncidents(replacement.listIncidents("")))
+		require.Len(m.t, listAssignments(m.nodes[3]), 1)
+		require.Equal(m.t, []string{"mayday h1 active assigned h3"}, summarizeIncidents(m.nodes[1].listIncidents("")))
 	})
 }
 
@@ -228,4 +230,82 @@ func TestRescuerCannotAttestAReleaseFromASharedFinding(t *testing.T) {
 		require.Equal(m.t, "h3", post.listIncidents("message_id=" + id)[0].AssigneeAddress)
 		require.Len(m.t, listAssignments(m.nodes[3]), 1)
 	})
+}
+
+func TestReplacementShowsAnImportedReopenedMaydayAsOpen(t *testing.T) {
+	runMission(t, func(m *mission) {
+		id := m.send(m.nodes[1], "", client.Mayday{}, allHands)
+		m.deliverAll()
+		m.respond(m.nodes[0], id, client.ResponseClosed, "")
+		m.respond(m.nodes[0], id, client.ResponseAssigned, "h3")
+		m.deliverAll()
+		m.revoke(0)
+		m.revoke(firstPost)
+		m.restartFromThirdFormat(m.listNodes()...)
+		replacement := m.enrollEmptyPost("Replacement")
+		m.deliverAll()
+		require.Len(m.t, replacement.listIncidents("status=open"), 1)
+	})
+}
+
+func TestRescuerCannotAttestAnAssignmentOrAnAnswer(t *testing.T) {
+	assignment := event.Decision{Status: client.ResponseAssigned, Assignee: "h3", AssigneeAddress: "h3"}
+	for name, modifyAction := range map[string]func(action *event.Record, genuineID message.ID){
+		"assignment": func(action *event.Record, _ message.ID) { action.Decision = assignment },
+		"answer":     func(action *event.Record, _ message.ID) { action.Body = []byte(`{"text":"forged"}`) },
+		"extension with an assignee": func(action *event.Record, genuineID message.ID) {
+			action.Decision = assignment
+			action.ActionID = message.ID{Sender: genuineID.Sender, Sequence: 999}
+		},
+		"extension with an answer": func(action *event.Record, genuineID message.ID) {
+			action.ActionID, action.Body = message.ID{Sender: genuineID.Sender, Sequence: 999}, []byte(`{"text":"forged"}`)
+		},
+		"extension of a genuine assignment": func(action *event.Record, genuineID message.ID) { action.ActionID = genuineID },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runMission(t, func(m *mission) {
+				post, revoked, rescuer := m.nodes[0], m.nodes[firstPost], m.nodes[2]
+				assignedID := m.send(rescuer, "", "first", allHands)
+				m.deliverAll()
+				m.respond(revoked, assignedID, client.ResponseAssigned, "h3")
+				genuineID := revoked.listSent()[0].ID
+				id := m.send(rescuer, "", client.Mayday{}, allHands)
+				m.deliverAll()
+				m.revoke(firstPost)
+				action := &event.Record{Event: event.Event{
+					ID: message.ID{Sender: mesh.Peer{ID: revoked.self}, Sequence: 1}, Kind: event.KindAction, Traits: event.Status, Clock: 1,
+					Scopes: []event.Scope{event.All}, Names: event.ParseIDs(id), Decision: event.Decision{Status: client.ResponseAcknowledged},
+				}}
+				if modifyAction(action, genuineID); action.ActionID == genuineID { // the fold then reads the genuine action too
+					action.Names = event.ParseIDs(id, assignedID)
+				}
+				require.NoError(m.t, rescuer.ImportEvents(m.t.Context(), []*event.Record{action}))
+				m.deliverAll()
+				require.Empty(m.t, post.listIncidents("message_id=" + id)[0].AssigneeAddress)
+				require.Len(m.t, listAssignments(m.nodes[3]), 1)
+				m.requireTextNotStored(post, "forged")
+			})
+		})
+	}
+}
+
+func TestRescuerCannotAttestThatASharedFindingIsNoPerson(t *testing.T) {
+	for _, status := range []client.ResponseStatus{client.ResponseAcknowledged, client.ResponseClosed} {
+		t.Run(string(status), func(t *testing.T) {
+			runMission(t, func(m *mission) {
+				id := m.sendImageReport(1)
+				ownIDs := event.ParseIDs(m.sendImageReport(2))
+				m.revoke(firstPost)
+				refutation := event.Event{
+					ID: message.ID{Sender: mesh.Peer{ID: m.nodes[firstPost].self}, Sequence: 1}, Kind: event.KindAction, Traits: event.Status, Clock: 1,
+					Scopes: []event.Scope{event.All}, Names: ownIDs, Decision: event.Decision{Status: status, Verdict: client.VerdictNotPerson},
+				}
+				require.NoError(m.t, m.nodes[2].ImportEvents(m.t.Context(), []*event.Record{{Event: refutation}}))
+				m.deliverAll()
+				finding := m.nodes[0].listIncidents("message_id=" + id)[0]
+				require.True(m.t, finding.IsOpen())
+				require.Empty(m.t, finding.Verdict)
+			})
+		})
+	}
 }
