@@ -125,16 +125,46 @@ Simulated, seed 12001, 30 s. The simulator [predicts the real processes](wifi-on
 
 The machines still wait for each other, so the work went into coordination: grants, paths, the messages' window, and frames that carry no payload.
 
+## At ab73f3cf: with a priority for late copies and the new flow window
+
+Seed 19001, 60 s. The real processes' column is [the better of two runs](wifi-on-many-machines.md#after-the-work-on-overload), with an emulator lag of 38 ms at p99.
+
+| | 70% of the load, simulated | The whole load, simulated | The whole load, real processes |
+|---|---|---|---|
+| Jobs on time | 99.83% | 99.11% | 98.58% |
+| Latency p50, p99; against the limit on one drone | 308, 996; 1.3 and 4.3 times | 399, 1,746; 1.7 and 7.5 times | 489, none; 2.1 times |
+| Ended p50 / p90 / p99 / last: prepared and granted | 50 / 133 / 384 / 974 | 54 / 216 / 628 / 1,533 | 93 / 328 / 783 / 1,351 |
+| Uploaded | 117 / 276 / 731 / 1,683 | 139 / 402 / 1,059 / 1,706 | 187 / 523 / 1,138 / 1,702 |
+| Scanned | 296 / 513 / 916 / 1,881 | 366 / 680 / 1,260 / 1,906 | 447 / 818 / 1,369 / 1,947 |
+| And on two drones | 299 / 518 / 930 / 1,881 | 381 / 707 / 1,304 / 1,906 | 463 / 843 / 1,410 / 1,947 |
+| Result synced at the handheld | 307 / 533 / 955 / 1,907 | 397 / 737 / 1,329 / 1,974 | 485 / 883 / 1,456 / 1,953 |
+| The drones' mean latency: half of them, 90%, the last | 351, 412, 530 | 427, 550, 699 | 507, 691, 857 |
+| The fastest 90% of the jobs: preparing and waiting for a grant | 62 (19%) | 80 (20%) | 123 (25%) |
+| Sending | 75 (23%) | 102 (25%) | 118 (24%) |
+| Waiting for a processor | 29 (9%) | 56 (14%) | 75 (15%) |
+| Computing | 159 (48%) | 162 (40%) | 164 (34%) |
+| On the handheld's disk | 5 (2%) | 5 (1%) | 7 (1%) |
+| A drone scans, with verification | 56% | 74% | 66% |
+| Its mesh radio sends; senses a carrier | 0.8%; 46% | 1.1%; 54% | 1.1%; 54% |
+| Its third radio | 1.5%; 37% | 2.7%; 48% | 2.7%; 49% |
+| Why the last were last | 22 refused. Of the slowest 126 others, 74 had a slow upload and 34 waited for a grant | 49 refused as overloaded and 111 for a slow upload. Of the slowest 180 others, 85 had a slow upload and 64 waited for a grant | 131 and 125. Of the slowest 179 others, 88 waited for a grant and 50 had a slow upload |
+| Messages | All delivered; p99 2.5 s | All delivered; p99 68 s | All but one; p99 76 s |
+
+The typical job is unchanged. The gain is in the refusals, which halved, and the tail has moved from the grants to the uploads.
+
 ## What stands in the way
 
-The typical job is within twice its limit. The p99 and the rate are not, and both for one reason: **the two wide channels carry about 210 Mbit/s, and the whole load needs about 235** ([measured here](scheduled-airtime.md)).
-The jobs that come last wait for grants, which drones with a slow second copy withhold. With the interference between drones switched off, [99.9% of the whole load is on time](access-airtime.md) with a p99 of 0.91 s.
+The typical simulated job is within twice its limit. The p99 and the rate are not, for two reasons:
+
+- **The jobs' tail is interference between the cells of one access channel,** and in a crowd the distance to its drones. Three quarters of the slowest jobs are in an upload or wait behind one ([the options](copy-priority.md#what-failed)).
+- **The messages' rate is that of the mesh channel.** Beyond about 1.5 frames at once, [its further airtime is retries](starved-drones.md#what-stands-in-the-way). The whole load has 1.7.
 
 | Lever | Evidence | State |
 |---|---|---|
 | Turns on the wide channels, which the first table suggested | They only equalled carrier sense, even with ideal nodes | A wrong guess. Removed |
 | Rate control falls back to 20 MHz, where a link is four times as loud | Forbidding that in a copy of the model cut the mesh's p99 from 8.9 to 2.5 s | A rate mask of nl80211 cannot exclude a width. [Indirect rules](long-copies.md#what-did-not) gained nothing |
-| Routes converge on a few links of 1.6 km | Packets [wait there for up to 2.4 s](long-copies.md) | Open. It is the suspect for the single seeds that fail just above the capacity |
+| Routes converge on a few links of 1.6 km | Packets [wait there for up to 2.4 s](long-copies.md) | A wrong guess: those links' drones are [starved, not overloaded](starved-drones.md), and routes by the load gained nothing |
+| Later acknowledgements, and contention windows by the backlog | [One run](starved-drones.md#in-the-product) of 250 jobs/s had a message p99 of 4.6 s | Open |
 | More overhearing | 40% of the uploads are overheard. [Forwarding 57% instead of 67%](overhearing.md) carried no more, because the late copies are those of isolated drones | Open |
 | A smaller upload | [The floor is about 4% lower](quantized-upload.md#the-coder) | Nothing left |
 | No second copy for a job whose result is ready as soon | It would remove an estimated 90% of the copies | Not built: P1 requires both drones to sync the input |

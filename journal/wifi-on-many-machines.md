@@ -57,3 +57,35 @@ Does `mass-mayday.yaml` meet its limits on real processes?
 
 **Questions.** Where does the time of `wifi.yaml` and `wifi-faults.yaml` go on real processes now? Where are the limits of each profile at full size, on three new seeds of 60 s, and those of 1,000 drones?
 The real processes need over 100 cores, and the full-size simulations about ten core-hours.
+
+**Method.** 18 machines of 8 cores ran the real processes, six of them only the air, and 26 more the simulations. The hypervisor withheld up to 41% of a machine's time. Each simulated cell has the seeds 19001, 19002 and 19003.
+
+| Simulated | a851817e | ab73f3cf | Target |
+|---|---|---|---|
+| `wifi.yaml`, jobs on time, % | 96.5, 97.6, 98.4 | 99.11, 99.15, 99.71 | 99: met. [Other seeds](copy-priority.md) had 98.95 and less |
+| The same with one revocation | [33 to 37](key-broadcast.md), in short runs | 98.58, 98.93, 99.48 | Within one point: met |
+| Message p99 at 210 jobs/s, s | 3.2, 2.9, 2.6 | 2.5, 2.3, 2.1 | 3 |
+| The same at 250 | 53, 50, 38 | 36, 59, 34 | 3: missed |
+| `wifi-faults.yaml`, jobs on time, % | 90.5, 88.0, 91.0 | 92.9, 93.7, 95.9 | 97: missed |
+| Its messages' median, s | 27, 20, 28 | 6.5, 1.9, 4.1 | |
+| Its urgent p99, s | 3.1, 2.0, 2.2 | **22**, 1.8, 1.9 | 1: missed |
+| Its admitted jobs that missed their deadline | 0, 1, 1 | **13, 0, 6** | |
+| 10 dB of ground loss, jobs on time, % | 79.5, 80.3, 86.4 | 89.8, 89.7, 92.6 | 99: missed |
+| Its urgent p99, s | 70, 25, 20 | 22, 36, 51 | 1: missed |
+| Two radios at 150 jobs/s, message p99, s | 76, 77, 71 | 69, 68, 62 | 3: missed. Both commits carry 100 |
+| Europe at 30 jobs/s, jobs on time, % | 97.2, 94.6, 94.8 | 98.0, 94.3, 96.7 | 99: missed |
+| Europe at 22 jobs/s, urgent p99, s | 0.49, 0.40, 0.45 | 0.40, 0.49, **1.1** | 0.5 |
+| `wifi-overload.yaml`, urgent p99, s | 10, 11, 6.4 | 14, 8.2, 5.0 | 2: missed |
+| 1,000 drones, 20 s, jobs on time, seed 19001 | | 70% | 99: [missed](large-wifi-swarm.md) |
+
+| Real processes, seed 19001, in this order | Jobs on time | Message p50, p99 | Urgent p99 | Undelivered after 60 s, of about 300,000 | Lag p99 |
+|---|---|---|---|---|---|
+| `wifi.yaml`, ab73f3cf | 96.5% | 24, 83 s | 2.7 s | 0 | 111 ms |
+| `wifi-faults.yaml`, ab73f3cf | 94.7% | 3.4, 75 s | 1.7 s | 0 | 45 ms |
+| `wifi.yaml`, a851817e | 95.0% | 15, 77 s | 0.81 s | 142 | 28 ms |
+| `wifi.yaml`, ab73f3cf | 98.6% | 9.6, 76 s | 1.1 s | 1 | 38 ms |
+
+No real run broke P1 to P4, and all broke P5. The findings of `wifi-faults.yaml` took 0.94 s at the median. Their p99 is infinite, because it counts refused jobs.
+
+**The load within all limits has hardly moved:** a851817e missed 210 jobs/s on only one seed. The work bought fewer refusals at and beyond the capacity, and a faster recovery.
+The runs with a revocation report P3, since the checker knows no revocation. Each violation that they list is a message to the revoked handheld.
