@@ -207,6 +207,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [From one job a second to two hundred on Wi-Fi](wifi-capacity.md)
 - [Where the time goes](time-budget.md)
 - [Field mode runs Linux's Wi-Fi](field-radios.md)
+- [Does `large.yaml` deliver every message again?](large-after-the-overload-fixes.md)
 - [The capacity with only what Linux allows](linux-limits.md)
 - [`wifi.yaml` on real processes](wifi-on-many-machines.md)
 - [Review of the Wi-Fi model](wifi-model-review.md)

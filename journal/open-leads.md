@@ -64,6 +64,15 @@ Unless a line says otherwise, these come from reading the code of 843f9177, and 
 - The closure of a finding did not reach, within 30 s, a rescuer of another team whom its report had named as a recipient. That was seen in process, and not examined.
 - The TAK gateway has no text of its own for the closure of a finding without a position. The reporting team gets the post's response as chat, so no test showed a fault.
 
+**From the work on overload**
+
+- [One handheld of 16,700 got no messages](large-after-the-overload-fixes.md#a-second-pair-on-noisy-machines) in a run on real processes. This comes first.
+- Handhelds of a crowd [lose their drone](wifi-on-many-machines.md#after-the-work-on-overload) for tens of seconds.
+- Recovery seed 13188 [relapses a minute after it has recovered](recovery-search.md), which may be another stable state.
+- No independent test has tried the new flow window, the key broadcast, the failure reports, the later refusal or the yielding repeats. A busy host [checks only a fifth of its scans](bugs/bug-673-processor-time.md).
+- Nobody has timed the revocation of a drone at the peak load, or run the key broadcast beside 843f9177.
+- A rescuer's edit of over 4 KiB to a marker for all hands takes about 20 s without a notice, and `rtsp://admin:12/key=rest@camera` prints the start of its password ([both](check-of-tak-arming-and-quota-fixes.md)).
+
 ## Weak tests
 
 An audit of 843f9177 found these.
@@ -86,7 +95,7 @@ An audit of 843f9177 found these.
 | Test | Seen | Tried |
 |---|---|---|
 | `tak.TestEachAlertOfALostDiskCanBeCancelled` | Once, at a load of 130: a handheld with a replaced disk did not list its four maydays within 30 s | Over 170 further runs passed. A first comparison that fails or is incomplete is repeated only with the next round, after up to 30 s |
-| The field trial `power_cuts` | At a load over 100, jobs end as `executor_crashed`, on 843f9177 too | It is the known issue of four power losses |
+| The field trial `power_cuts` | At a load over 100, jobs end as `executor_crashed`, on 843f9177 too | It is the known issue of [four power losses](bugs/bug-power-losses-use-up-tries.md). CI now runs its other work at the lowest priority |
 
 ## Documents
 
