@@ -98,3 +98,21 @@ A further model read these, up to commit 59d20f02.
 | A refusal after a restart waits | Its script submits a job while the links still seem to be up, so a drone may have that job. It shows `recovering`, and `overdue` at 3.19 s: a refusal could contradict a result. A job that never left the handheld is refused 2.06 s after the start of a process whose syncs take 0.4 s each, of which 0.8 s are the wait for tombstones |
 | A large upload stays `pending` | A condition of P4 |
 | The first three jobs of a slow command miss their deadline | No drone knows a command's duration before it has run. It is a limit in the guarantees |
+
+## Tests and models that changed after a851817e
+
+A further model read these up to commit 35f09a79, and ran nothing. It did not review the other changed tests.
+
+| Change | Verdict |
+|---|---|
+| `message.TestOldBacklogYieldsOnlyOnANarrowMesh` became `…WithWaitingJobs` | As strict, for a narrower rule: it keeps both cases and adds two without waiting jobs. The former rule was wrong, because [a backlog never drained](recovery-search.md) |
+| `message.TestWindowWithABacklogReturns…`, `TestOutdatedPathLoad…` | As strict, with the same bounds and times. The first now reads the open part of the window, which is what admits messages. The second only sets other fields |
+| `assembly.TestWindowOfCopiesShrinksOnlyAboveACrowd` became `…HalvesWithEachPriority` | Outdated with [its rule](copy-priority.md). Both check only the division; `job.TestCopyPriorityRisesOnlyWhileACopyIsLate` covers when it applies |
+| `link.TestRevocationRenewsTheSession…Once` | The same exact count. Its setup now enters the revoked device as a recipient of the beacon key, since no other revocation changes that key. A new test covers a real recipient |
+| `console.TestUnaddressedEditGivesAPrivateText…`, against 2093ff3b | As strict on privacy, **weaker on delivery**: a new, harmless text no longer has to reach the earlier readers. It cannot be told from a reworded private one, so the former assertion did require the leak. `TestKnownIssueRewordedMarkerMissesEarlierReaders` records the loss |
+| `console`: the marker oracle, against the parent of 958a934e | It permits fewer readers, and so **requires fewer deliveries**, for the same reason. It is also **less independent**: it takes the earlier scopes from the sender's stored events, and no longer from the addresses that the test chose |
+| `console.TestPostThatIsRevokedAfterTheImport…`, against 30005634 | **Weaker, and the former test was right.** The new post lacks the assignee, which is the price of refusing forged assignments. Two assertions on the rescuers are new. `TestKnownIssueReplacementLacksAnImportedAssignee` and `docs/known-issues.md` record the loss |
+| `workload/jobs.go`: the client waits until 1.8 s for a job on disk | Faithful. At a851817e, `service.undecidedJob.getRefusalTime` added the same 0.2 s, and `AwaitJob` used it. The time served only the refusal's sync then, because the event loop refused at 1.6 s. Admission until 1.78 s is a change of the product in a0d9b706; it gained 0.23 points on one seed, within the noise of 0.3. P4's 2 s are unchanged |
+| `model/wifi`: reports of failed packets | The physics are unchanged. Nodes get new information, which field mode also polls, but [that has not run on a card](failure-reports.md) |
+| `model/wifi`: `HasContentionWindows` | The model applied the windows before too. It answers true and field mode false, so **gains that come from the windows do not carry over to Linux**, which only approximates them with longer slots and RTS. `wifi-linux.yaml` measures that case |
+| `evidence`, `scenarios/` | No count, limit or existing scenario changed. The new `wifi-large.yaml` gives each drone two thirds of the peak load, and says so |
