@@ -443,7 +443,6 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [Audio between the parts of a frame made false gaps, and hid real ones](bugs/bug-new-interleaved-audio.md)
 - [An interrupted start lost records of a backup, or hid a loss](bugs/bug-new-interrupted-start.md)
 - [A valid photo was refused when its converter died](bugs/bug-new-killed-photo-converter.md)
-- [A late carrier caused a duplicate without a flag](bugs/bug-new-late-carrier.md)
 - [A late datagram released a message's second copy](bugs/bug-new-late-datagram-releases-copy.md)
 - [A radio that appears after the service has started gets no address](bugs/bug-new-late-interface.md)
 - [A later assignee got an old position](bugs/bug-new-later-assignee-old-position.md)
@@ -496,7 +495,6 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [A delivered message read `stored` and then `rejected`](bugs/bug-new-recovered-status.md)
 - [Recovery answers held back a new mayday](bugs/bug-new-recovery-delays-mayday.md)
 - [One earlier refusal cancelled a mayday's late repeat](bugs/bug-new-refusal-cancels-late-repeat.md)
-- [A rolled-back handheld refused a finished job while it scanned the channels](bugs/bug-new-refusal-during-channel-scan.md)
 - [One refusing neighbor slowed the repair to an intact one](bugs/bug-new-refusing-neighbor-slows-repair.md)
 - [A file that was removed from a full disk was lost](bugs/bug-new-removed-file-on-full-disk.md)
 - [A renamed interface kept the radio's address](bugs/bug-new-renamed-interface-keeps-address.md)
@@ -592,3 +590,7 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [A carried mayday that preceded its group key was never shown](bugs/bug-parcel-before-its-key.md)
 - [A series of power losses failed a harmless job](bugs/bug-power-losses-use-up-tries.md)
 - [Drones of two unversioned builds excluded each other](bugs/bug-unversioned-builds-accuse-each-other.md)
+- [616: Damage without a fault, a deleted record that returns, and a forgotten withdrawal](bugs/bug-616-losses-without-a-trace.md)
+- [665: TAK and the command line gave a wrong position, recipient or finding](bugs/bug-665-tak-and-cli-answers.md)
+- [668: A device misstated its condition](bugs/bug-668-devices-misstate-their-condition.md)
+- [674: One recipient filled the drones, and one phone delayed the other persons](bugs/bug-674-shares-of-recipients-and-persons.md)
