@@ -136,7 +136,6 @@ func (s *session) awaitReceipt(ctx context.Context, mark pendingMark) {
 	if len(status.RecipientPhones) == 1 {
 		phone = status.RecipientPhones[0].Callsign
 	}
-	if s.writeEvent(s.newReceipt(s.handheld.GetRoster().GetPhone(status.Recipients[0], phone), mark.ChatID)) == nil {
-		s.receipts.addMark(mark)
-	}
+	receipt := s.newReceipt(s.handheld.GetRoster().GetPhone(status.Recipients[0], phone), mark.ChatID)
+	_ = s.writeTrackedEvent(receipt, func() { s.receipts.addMark(mark) })
 }

@@ -114,11 +114,12 @@ func (s *session) writeChat(delivery message.Delivery) error {
 	if delivery.Flag != "" {
 		text = "[" + client.DeliveryFlag(delivery.Flag).GetLabel() + "] " + text
 	}
+	addCheckpoint := func() { s.receipts.addCheckpoint(delivery.Cursor) }
 	if sender == s.handheld.GetContact() {
-		return s.writeEvent(newNotice(delivery.ID.String(), text))
+		return s.writeTrackedEvent(newNotice(delivery.ID.String(), text), addCheckpoint)
 	}
 	now := time.Now()
-	return errors.Join(s.announceContact(sender, nil, now, now), s.writeEvent(newChat(sender, room, delivery.ID.String(), text, times.GetShownTime())))
+	return errors.Join(s.announceContact(sender, nil, now, now), s.writeTrackedEvent(newChat(sender, room, delivery.ID.String(), text, times.GetShownTime()), addCheckpoint))
 }
 
 // describeResponse returns "" for a response that only dismisses a finding, which the map shows.

@@ -145,9 +145,10 @@ func (s *session) readEvents(ctx context.Context, recordActivity func()) error {
 		received, err := reader.readEvent()
 		if err == nil {
 			s.receipts.recordDeviceEvent()
-			s.marks.removeMarks(s.handheld, s.receipts.takeConfirmedMarks())
 		}
-		s.saveCursor(ctx) // also at the end, because a checkpoint may have followed the event that confirms it
+		// Also at the end, because a device can confirm an event before its write has returned.
+		s.marks.removeMarks(s.handheld, s.receipts.takeConfirmedMarks())
+		s.saveCursor(ctx)
 		if err != nil {
 			return err
 		}
@@ -180,10 +181,15 @@ func (s *session) saveCursor(ctx context.Context) {
 	}
 }
 
-func (s *session) writeEvent(outgoing *event) error {
+func (s *session) writeEvent(outgoing *event) error { return s.writeTrackedEvent(outgoing, func() {}) }
+
+// writeTrackedEvent calls track after the write and before any other, so that s.receipts gets the exact offset of outgoing,
+// and gets it before the device has the reply to the event that confirms it.
+func (s *session) writeTrackedEvent(outgoing *event, track func()) error {
 	encoded, err := encodeEvent(*outgoing)
 	if errors.Is(err, errEventTooLarge) {
 		s.logger.Warn("event was not sent to the TAK client", "type", outgoing.Type, "error", err.Error())
+		track() // a repetition would be as large
 		return nil
 	}
 	if err != nil {
@@ -197,6 +203,9 @@ func (s *session) writeEvent(outgoing *event) error {
 	if s.writeErr == nil {
 		_, s.writeErr = s.connection.Write(encoded)
 		s.receipts.recordWrite(outgoing.Type)
+	}
+	if s.writeErr == nil {
+		track()
 	}
 	return s.writeErr
 }
