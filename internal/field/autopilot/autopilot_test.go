@@ -225,18 +225,19 @@ func (f *fixture) replayLog(t *testing.T, name string, visit func(message.Messag
 }
 
 func TestRecordedFlights(t *testing.T) {
-	const landed = "landed and disarmed"
+	// No heartbeat of olivieri-2021 has the armed flag. The autopilot of dronekit-2015 falls silent once before its first arming.
+	const landed, unarmed = "landed and disarmed", "not yet armed"
 	omaha, canberra := geo.Origin{Latitude: 41.1857, Longitude: -96.0105}, geo.Origin{Latitude: -35.363, Longitude: 149.165}
 	for name, flight := range map[string]struct {
 		origin    geo.Origin
 		itemCount int
 		reasons   []string
 	}{
-		"apm-2013-a.tlog":          {origin: omaha, reasons: []string{landed}},
+		"apm-2013-a.tlog":          {origin: omaha, reasons: []string{unarmed, "", landed}},
 		"apm-2013-b.tlog":          {origin: omaha, reasons: []string{landed}},
-		"cuav-2016-quadplane.tlog": {origin: canberra},
-		"dronekit-2015.tlog":       {origin: canberra, reasons: slices.Concat([]string{landed, "", "return or landing mode", ""}, slices.Repeat([]string{landed, ""}, 5), []string{"low battery"})},
-		"olivieri-2021.tlog":       {origin: geo.Origin{Latitude: -15.8403, Longitude: -47.9262}, itemCount: 37},
+		"cuav-2016-quadplane.tlog": {origin: canberra, reasons: []string{unarmed, ""}},
+		"dronekit-2015.tlog":       {origin: canberra, reasons: slices.Concat([]string{unarmed, "", unarmed, "", landed, "", "return or landing mode", ""}, slices.Repeat([]string{landed, ""}, 5), []string{"low battery"})},
+		"olivieri-2021.tlog":       {origin: geo.Origin{Latitude: -15.8403, Longitude: -47.9262}, itemCount: 37, reasons: []string{unarmed}},
 		"vtol-simulated.tlog":      {origin: canberra, itemCount: 14, reasons: []string{"return or landing mode"}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -246,6 +247,9 @@ func TestRecordedFlights(t *testing.T) {
 			var errorsWithVelocity, errorsWithout []float64
 			f.replayLog(t, name, func(received message.Message) {
 				reasons = slices.Compact(append(reasons, f.GetHandOverReason()))
+				if heartbeat, isHeartbeat := received.(*common.MessageHeartbeat); isHeartbeat && heartbeat.BaseMode&common.MAV_MODE_FLAG_SAFETY_ARMED != 0 {
+					require.NotEqual(t, unarmed, f.GetHandOverReason())
+				}
 				fix, elapsed := f.GetFix(), (f.now - previousTime).Seconds()
 				if _, isPosition := received.(*common.MessageGlobalPositionInt); !isPosition || !fix.Valid || elapsed < 1 {
 					return
