@@ -57,7 +57,7 @@ func formatMapBounds(bounds tiles.Bounds) string {
 
 func addMaps(command *cobra.Command, directory string, origin geo.Origin, paths []string) error {
 	for _, path := range paths {
-		added, err := tiles.ImportFile(command.Context(), directory, path)
+		added, err := tiles.ImportFile(command.Context(), directory, path, origin)
 		if err != nil {
 			return err
 		}

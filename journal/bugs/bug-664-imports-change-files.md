@@ -14,6 +14,10 @@
 | Further attributes, overlays, links, long names and renamed sectors had no note | The same kind, found while fixing | Each has a note, except attributes of style |
 | Closed lines of a `MultiLineString` were no sectors | They were counted as other shapes | Each part is a line |
 | The console's own export imported as duplicates | The UID hashes the first name and the order of the corners | A sector with the same present name and outline, in any direction, takes the existing UID. Stored UIDs stay valid |
+| `Snippet`, `address`, untyped `ExtendedData`, `class` and a collection's description had no note | The reader listed the elements to name | It names every other child of a placemark, except those of the view. `class` is ignored only for CalTopo's two values |
+| A hole counted as search area, and got a cell | An outline is one ring | The hole joins the ring along an edge of no width, against its direction. A second ring in the marker was rejected, because an earlier release would draw the hole as area |
+| A cell was 2 m wide | Each cut square was a cell | A remainder below 4% of a square joins a larger neighbor that it touches, in the same way |
+| `bounds` with the wrong sign mirrored a conforming map | Such a file equals one with rows from the north | The mission's origin decides: `bounds` never move a map away from it |
 | A KMZ of 15 KB took 3.1 GB | All features were decoded before any was counted | Features are decoded one at a time, and markup, depth and a shape's parts are counted first. The post's peak is 94 MiB for that file |
 
 Text is taken as HTML only if it has a known tag, and unknown tags stay. Treating every `<` as markup would have dropped "Call &lt;Anna&gt;".
@@ -21,6 +25,6 @@ A global limit on objects was rejected, because a real file with 100,000 track p
 
 Of 68 variants of a GeoJSON and a KML file, none was misread in silence, and each refusal named its cause.
 
-**Tests.** `tiles/georeference_test.go`, `sector/file_test.go` and `console.TestImportRecognizesAnExportedSectorAndNamesARenamedOne`.
+**Tests.** `tiles/georeference_test.go`, `sector/file_test.go`, `sector/hole_test.go` and `console.TestImportRecognizesAnExportedSectorAndNamesARenamedOne`.
 
-**Open.** A file with `scheme=xyz` and neither `bounds` nor `center` is taken at its word; `map add` warns if the map then misses the mission's origin. A sector still includes the holes of its polygon, with a note.
+**Open.** A file with `scheme=xyz` and neither `bounds` nor `center` is taken at its word; `map add` warns if the map then misses the mission's origin. A file that is wrong in both its `bounds` and its rows cannot be told from a right one for another place.

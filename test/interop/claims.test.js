@@ -131,9 +131,10 @@ test("imports no sector over its own cells, and names a hole on the task", async
   assert.match(await importFile(plan), /^Added 1 sector/);
   const { ids } = await swarm.request("/v1/console/sector-grids", { sector: (await listOpen("kind=sector"))[0].id, cell_m: 333 });
   assert.match(await importFile(plan), /^Added 0 sectors[^]*"Lakeside": it is split into cells/);
+  assert.equal(ids.length, 8, "the hole gets no cell");
   await swarm.request(`/v1/console/sectors?id=${ids[0]}`, undefined, "DELETE");
   assert.match(await importFile(await swarm.request("/v1/console/incidents.geojson?kind=sector")), /^Added 0 sectors/);
-  assert.equal((await listOpen("kind=sector")).length, 8);
+  assert.equal((await listOpen("kind=sector")).length, 7);
   await swarm.request("/v1/console/tasks", { incident: ids[4], assignee: "h19" });
   const page = await openRescuerPage(swarm, "h19");
   await pressButton(page, /^Alerts/);

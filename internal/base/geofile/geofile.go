@@ -30,8 +30,12 @@ const (
 )
 
 // styleAttributes only say how a program draws or files a shape. They are in lower case.
-var styleAttributes = strings.Fields(`altitudemode begin class creator draworder end extrude fid fill fill-opacity folderid gpstype icon id labelvisible layer objectid ogc_fid path pattern
-	shape_area shape_leng shape_length snippet stroke stroke-opacity stroke-width stylehash stylemaphash styleurl tessellate timestamp updated visibility visible`)
+var styleAttributes = strings.Fields(`altitudemode begin creator draworder end extrude fid fill fill-opacity folderid gpstype icon id labelvisible layer
+	objectid ogc_fid path pattern shape_area shape_leng shape_length stroke stroke-opacity stroke-width stylehash stylemaphash styleurl
+	tessellate timestamp updated visibility visible`)
+
+// calTopoClasses are the values of "class" that only name the kind of a CalTopo object.
+var calTopoClasses = []string{"Assignment", "Shape"}
 
 // Shape is a feature or a placemark. A last one without polygons stands for all those of a document that have none.
 type Shape struct {
@@ -61,8 +65,8 @@ func (s *Shape) addUnread(part string) {
 	}
 }
 
-func (s *Shape) addAttribute(name string) {
-	if !slices.Contains(styleAttributes, strings.ToLower(name)) {
+func (s *Shape) addAttribute(name, value string) {
+	if !slices.Contains(styleAttributes, strings.ToLower(name)) && (name != "class" || !slices.Contains(calTopoClasses, value)) {
 		s.addUnread(fmt.Sprintf("the attribute %.40q", name))
 	}
 }

@@ -45,7 +45,8 @@ func parseGeoJSON(text string) (shapes []Shape, err error) {
 		return nil, fmt.Errorf("it has %d positions and other arrays, expected at most %d: split it", count, maxMarkupCount)
 	}
 	var root struct {
-		Features json.RawMessage
+		Features, Description json.RawMessage
+		Properties            json.RawMessage
 		// CRS is from the specification of 2008. GIS programs still write it for a projected layer.
 		CRS struct{ Properties struct{ Name string } }
 	}
@@ -62,6 +63,11 @@ func parseGeoJSON(text string) (shapes []Shape, err error) {
 	if root.Features == nil {
 		err = parsed.addFeature([]byte(text))
 		return parsed.listShapes(), err
+	}
+	var properties struct{ Description json.RawMessage }
+	_ = json.Unmarshal(root.Properties, &properties) // a collection need not have any
+	if decodeProperty(root.Description)+decodeProperty(properties.Description) != "" {
+		parsed.rest.addUnread("a description of the collection")
 	}
 	decoder := json.NewDecoder(bytes.NewReader(root.Features))
 	if token, _ := decoder.Token(); token != json.Delim('[') {
@@ -113,7 +119,7 @@ func (s *Shape) readProperties(content json.RawMessage) {
 		case previous == "":
 			texts[strings.ToLower(key)] = text
 		default: // two keys differ only in case
-			s.addAttribute(key)
+			s.addAttribute(key, text)
 		}
 	}
 	s.Name, s.Description = cmp.Or(texts["title"], texts["name"]), cmp.Or(convertDescription(texts["description"]), texts["text"])
@@ -121,7 +127,7 @@ func (s *Shape) readProperties(content json.RawMessage) {
 	delete(texts, "description")
 	for _, key := range slices.Sorted(maps.Keys(texts)) {
 		if text := texts[key]; text != s.Name && text != s.Description {
-			s.addAttribute(key)
+			s.addAttribute(key, text)
 		}
 	}
 }

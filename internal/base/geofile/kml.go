@@ -8,6 +8,7 @@ import (
 	"io"
 	"path"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -23,13 +24,16 @@ const maxDepth = 200
 // spacedComma matches the spaces that KML forbids within a tuple, and that Google Earth tolerates.
 var spacedComma = regexp.MustCompile(`\s*,\s*`)
 
+// viewElements only say how and when a program draws a placemark.
+var viewElements = strings.Fields("balloonVisibility Camera LookAt open Region Style StyleMap TimeSpan")
+
 // kmlGeometry is a Placemark or a MultiGeometry.
 type kmlGeometry struct {
-	Name        kmlText        `xml:"name"`
-	Description kmlText        `xml:"description"`
-	Data        []kmlAttribute `xml:"ExtendedData>Data"`
-	SimpleData  []kmlAttribute `xml:"ExtendedData>SchemaData>SimpleData"`
-	Polygons    []struct {
+	Name         kmlText `xml:"name"`
+	Description  kmlText `xml:"description"`
+	ExtendedData kmlExtendedData
+	Others       []kmlElement `xml:",any"`
+	Polygons     []struct {
 		Outer string   `xml:"outerBoundaryIs>LinearRing>coordinates"`
 		Inner []string `xml:"innerBoundaryIs>LinearRing>coordinates"`
 	} `xml:"Polygon"`
@@ -40,6 +44,30 @@ type kmlGeometry struct {
 	MultiTracks []struct{}    `xml:"MultiTrack"`
 	Models      []struct{}    `xml:"Model"`
 	Parts       []kmlGeometry `xml:"MultiGeometry"`
+}
+
+type kmlExtendedData struct {
+	Data       []kmlAttribute
+	SimpleData []kmlAttribute `xml:"SchemaData>SimpleData"`
+	Untyped    []kmlElement   `xml:",any"`
+}
+
+func (d kmlExtendedData) listElements() (elements []kmlElement) {
+	for _, attribute := range append(d.Data, d.SimpleData...) {
+		elements = append(elements, kmlElement{attribute.Name, attribute.Text + string(attribute.Value)})
+	}
+	return append(elements, d.Untyped...)
+}
+
+// kmlElement is an element that has no meaning for a shape.
+type kmlElement struct{ name, text string }
+
+// UnmarshalXML implements xml.Unmarshaler.
+func (e *kmlElement) UnmarshalXML(decoder *xml.Decoder, start xml.StartElement) error {
+	var content kmlText
+	err := content.UnmarshalXML(decoder, start)
+	*e = kmlElement{start.Name.Local, string(content)}
+	return err
 }
 
 // kmlAttribute is a Data or a SimpleData.
@@ -141,7 +169,7 @@ func parseKML(text string, siblingNames map[string]bool) ([]Shape, error) {
 			if err = decoder.DecodeElement(&link, &start); strings.Contains(link.Address, "://") || !siblingNames[path.Base(strings.TrimSpace(link.Address))] {
 				parsed.rest.addUnread("a link to another file")
 			}
-		case "description":
+		case "description", "Snippet", "snippet", "address", "ExtendedData":
 			var description kmlText
 			if err = decoder.DecodeElement(&description, &start); strings.TrimSpace(string(description)) != "" {
 				parsed.rest.addUnread("a description of a folder or of the document")
@@ -156,9 +184,10 @@ func parseKML(text string, siblingNames map[string]bool) ([]Shape, error) {
 
 func (d *document) addPlacemark(placemark kmlGeometry) error {
 	s := Shape{Name: strings.TrimSpace(string(placemark.Name)), Description: convertDescription(string(placemark.Description))}
-	for _, attribute := range append(placemark.Data, placemark.SimpleData...) {
-		if text := strings.TrimSpace(attribute.Text + string(attribute.Value)); text != "" && text != s.Name && text != s.Description {
-			s.addAttribute(attribute.Name)
+	others := slices.DeleteFunc(placemark.Others, func(element kmlElement) bool { return slices.Contains(viewElements, element.name) })
+	for _, element := range append(others, placemark.ExtendedData.listElements()...) {
+		if text := strings.TrimSpace(element.text); text != "" && text != s.Name && text != s.Description {
+			s.addAttribute(element.name, text)
 		}
 	}
 	if err := s.addKML(placemark); err != nil {

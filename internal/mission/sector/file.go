@@ -40,11 +40,10 @@ func ParseFile(file []byte) (sectors []client.Marker, notes []string, err error)
 			}
 		}
 		for index, rings := range parsed.Polygons {
-			var outline client.Outline
-			for _, corner := range append(rings, nil)[0] {
-				outline = append(outline, [2]float64{corner.X, corner.Y})
+			for _, ring := range rings[:min(len(rings), 1+maxCutHoleCount)] {
+				cornerCount += len(ring)
 			}
-			if shapeCount, cornerCount = shapeCount+1, cornerCount+len(outline); shapeCount > MaxCount || cornerCount > maxCornerCount {
+			if shapeCount++; shapeCount > MaxCount || cornerCount > maxCornerCount {
 				return nil, nil, fmt.Errorf("%w: the file has over %d polygons or over %d corners; split it", ErrInvalid, MaxCount, maxCornerCount)
 			}
 			name, nameLimit := parsed.Name, maxNameRunes
@@ -52,19 +51,22 @@ func ParseFile(file []byte) (sectors []client.Marker, notes []string, err error)
 				nameLimit -= 8
 				name = fmt.Sprintf("%.*s %d", nameLimit, name, index+1)
 			}
-			marker, toleranceM, err := New(name, outline)
+			marker, toleranceM, err := New(name, convertRing(append(rings, nil)[0]))
 			label := fmt.Sprintf("%.80q", cmp.Or(name, fmt.Sprint("polygon ", shapeCount)))
 			if err != nil {
 				notes = append(notes, fmt.Sprintf("Left out %s: %s.", label, strings.TrimPrefix(err.Error(), ErrInvalid.Error()+": ")))
 				continue
 			}
-			if toleranceM > 0 {
-				notes = append(notes, fmt.Sprintf("The outline of %s had over %d corners, and has moved by up to %v m.", label, client.MaxOutlineCorners, toleranceM))
-			}
 			description := parsed.Description
 			if len(rings) > 1 {
 				description = strings.TrimSpace(describeHoles(rings[1:]) + "\n" + description)
-				notes = append(notes, fmt.Sprintf("The sector %s includes the holes of its polygon.", label))
+				cut, holeToleranceM, isComplete := cutHoles(marker, rings[1:])
+				if marker, toleranceM = cut, toleranceM+holeToleranceM; !isComplete {
+					notes = append(notes, fmt.Sprintf("The sector %s includes the holes of its polygon.", label))
+				}
+			}
+			if toleranceM > 0 {
+				notes = append(notes, fmt.Sprintf("The outline of %s had over %d corners, and has moved by up to %v m.", label, client.MaxOutlineCorners, toleranceM))
 			}
 			if utf8.RuneCountInString(parsed.Name) > nameLimit {
 				notes = append(notes, fmt.Sprintf("The name of %s is cut after %d characters.", label, nameLimit))

@@ -68,7 +68,13 @@ func TestEachUnusedPartOfAFileIsNamed(t *testing.T) {
 		"left out a description of a folder or of the document.": formatKML("", `<Folder><description> </description></Folder><Folder><description>Unstable</description></Folder>`),
 		`left out its further description "Gas".`: formatKML(`<description>North</description>`,
 			`<Placemark><description>Gas</description><LinearRing><coordinates>11,47 11.01,47.01 11.01,47 11,47</coordinates></LinearRing></Placemark>`),
-		"a link to another file, an image overlay": formatKML("", `<NetworkLink><Link><href>day2.kml</href></Link></NetworkLink><GroundOverlay/>`),
+		`left out the attribute "Snippet", the attribute "address", the attribute "risk".`: formatKML(`<Snippet maxLines="1">Stay out</Snippet><address>Mill</address><phoneNumber/>`+
+			`<Style><LineStyle><width>2</width></LineStyle></Style><styleUrl>#a</styleUrl><ExtendedData xmlns:x="x"><x:risk>gas</x:risk></ExtendedData>`, ""),
+		`left out the attribute "class".`:           formatGeoJSON(`{"class": "minefield"}`),
+		"left out a description of a folder":        formatKML("", `<Folder><Snippet>Unstable</Snippet></Folder>`),
+		"left out a description of the collection.": append([]byte(`{"description": "Gas", `), formatGeoJSON(`{"class": "Shape"}`)[1:]...),
+		"left out a description of the collection":  append([]byte(`{"properties": {"description": "Gas"}, `), formatGeoJSON(`{}`)[1:]...),
+		"a link to another file, an image overlay":  formatKML("", `<NetworkLink><Link><href>day2.kml</href></Link></NetworkLink><GroundOverlay/>`),
 	} {
 		_, notes, err := ParseFile(file)
 		require.NoError(t, err, expected)

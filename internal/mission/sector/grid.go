@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"strings"
 
 	"github.com/vuhara/swarmnet/client"
@@ -15,6 +14,10 @@ const (
 	minCellM = 20
 	// maxSquareCount bounds the squares of the bounding box, of which a narrow outline touches only a few.
 	maxSquareCount = 20 * MaxCount
+	// remainderShare is the part of a square below which it is no task of its own.
+	remainderShare = 0.04
+	// sharedCornerM is the distance within which two squares have the same corner.
+	sharedCornerM = 0.001
 )
 
 // clip returns the part of p where getMargin, a linear function, is not negative. Edges of no width connect its pieces.
@@ -42,6 +45,7 @@ func FormatLetters(index int) string {
 
 // Split covers parent with rectangles of equal size, whose sides are as near to cellM as a whole number of them allows.
 // They are cut at its outline, and named by their column from the west and their row from the north, as in "North-B3".
+// A small remainder belongs to the cell beside it.
 func Split(parent client.Marker, cellM float64) (cells []client.Marker, err error) {
 	if !(cellM >= minCellM && cellM <= MaxSideM) {
 		return nil, fmt.Errorf("%w: cell_m is %v, expected %d to %d", ErrInvalid, cellM, minCellM, MaxSideM)
@@ -54,13 +58,19 @@ func Split(parent client.Marker, cellM float64) (cells []client.Marker, err erro
 		return nil, errTooMany
 	}
 	width, height := (high.X-low.X)/columnCount, (high.Y-low.Y)/rowCount
-	for row := range int(rowCount) {
+	squares := make([][]polygon, int(rowCount))
+	for row := range squares {
 		top := high.Y - float64(row)*height
 		strip := corners.clip(func(p geo.Point) float64 { return top - p.Y }).clip(func(p geo.Point) float64 { return p.Y - top + height })
 		for column := range int(columnCount) {
 			left := low.X + float64(column)*width
-			outline := strip.clip(func(p geo.Point) float64 { return p.X - left }).clip(func(p geo.Point) float64 { return left + width - p.X }).unproject(origin)
-			cell, _, err := New(fmt.Sprintf("%s%s%d", getCellPrefix(parent), FormatLetters(column), row+1), outline)
+			squares[row] = append(squares[row], strip.clip(func(p geo.Point) float64 { return p.X - left }).clip(func(p geo.Point) float64 { return left + width - p.X }))
+		}
+	}
+	mergeRemainders(squares, remainderShare*width*height)
+	for row := range squares {
+		for column, square := range squares[row] {
+			cell, _, err := New(fmt.Sprintf("%s%s%d", getCellPrefix(parent), FormatLetters(column), row+1), square.unproject(origin))
 			if err == nil {
 				cell.Remarks = parent.Remarks
 				cells = append(cells, cell)
@@ -78,6 +88,41 @@ func Split(parent client.Marker, cellM float64) (cells []client.Marker, err erro
 	return cells, nil
 }
 
+// mergeRemainders joins each square of under maxAreaM2 to an adjacent larger one that it touches, and empties it. squares is indexed by row.
+func mergeRemainders(squares [][]polygon, maxAreaM2 float64) {
+	isLarge := map[[2]int]bool{}
+	for row := range squares {
+		for column, square := range squares[row] {
+			if square != nil {
+				_, areaM2 := square.survey()
+				isLarge[[2]int{row, column}] = areaM2 >= maxAreaM2
+			}
+		}
+	}
+	for row := range squares {
+		for column := range squares[row] {
+			for _, at := range [][2]int{{row, column - 1}, {row, column + 1}, {row - 1, column}, {row + 1, column}} {
+				if isLarge[at] && !isLarge[[2]int{row, column}] {
+					mergeRemainder(&squares[at[0]][at[1]], &squares[row][column])
+				}
+			}
+		}
+	}
+}
+
+// mergeRemainder moves remainder into neighbor if they share a corner. It leaves a remainder without any area, which is no cell.
+func mergeRemainder(neighbor, remainder *polygon) {
+	if math.Abs(remainder.getSignedArea()) < minAreaM2 {
+		return
+	}
+	for remainderIndex, corner := range *remainder {
+		if index, distanceM := neighbor.findNearest(corner); distanceM < sharedCornerM {
+			*neighbor, *remainder = neighbor.join(index, *remainder, remainderIndex), nil
+			return
+		}
+	}
+}
+
 func getCellPrefix(parent client.Marker) string {
 	return fmt.Sprintf("%.*s-", maxNameRunes-16, parent.Name)
 }
@@ -88,7 +133,5 @@ func IsCellOf(marker, parent client.Marker) bool {
 		return false
 	}
 	origin, corners := projectOutline(parent.Outline)
-	at := origin.Project(marker.Position.Latitude, marker.Position.Longitude)
-	crossings := slices.DeleteFunc(geo.AppendCrossings(nil, corners, at.Y), func(x float64) bool { return x > at.X })
-	return len(crossings)%2 == 1
+	return corners.contains(origin.Project(marker.Position.Latitude, marker.Position.Longitude))
 }

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
+
+	"github.com/vuhara/swarmnet/internal/base/geo"
 )
 
 // webMercator matches the names of the only projection of MBTiles: its codes, WKT and PROJ strings, and the profiles of gdal2tiles and TMS.
@@ -27,7 +29,8 @@ func checkProjection(metadata map[string]string) error {
 
 // findRowDirection sets countsFromNorth. Some tools write rows from the north with or without the key "scheme", which MBTiles does
 // not define, and others copy scheme=xyz from TileJSON into a conforming file. So the key decides only if the stated position does not.
-func (s *source) findRowDirection(ctx context.Context) error {
+// A stated position can have the wrong sign, so it never moves a map from the mission's origin to the other hemisphere.
+func (s *source) findRowDirection(ctx context.Context, origin geo.Origin) error {
 	s.countsFromNorth = strings.EqualFold(s.metadata["scheme"], "xyz")
 	var zoom, firstRow, lastRow int
 	err := s.database.QueryRowContext(ctx, "SELECT zoom_level, min(tile_row), max(tile_row) FROM tiles WHERE zoom_level = (SELECT max(zoom_level) FROM tiles) GROUP BY 1").Scan(&zoom, &firstRow, &lastRow)
@@ -52,7 +55,14 @@ func (s *source) findRowDirection(ctx context.Context) error {
 		fitsFromNorth, fitsFromSouth = north >= southTile.South && north <= northTile.North, -north >= southTile.South && -north <= northTile.North
 		fitsFromSouth = fitsFromSouth || !s.countsFromNorth && -north >= southTile.South-centerMarginDegrees && -north <= northTile.North+centerMarginDegrees
 	}
-	if fitsFromNorth != fitsFromSouth {
+	isNear := func(latitude float64) bool {
+		return latitude >= southTile.South-centerMarginDegrees && latitude <= northTile.North+centerMarginDegrees
+	}
+	isDeclaredNear, isMirroredNear := isNear(-origin.Latitude), isNear(origin.Latitude)
+	if s.countsFromNorth {
+		isDeclaredNear, isMirroredNear = isMirroredNear, isDeclaredNear
+	}
+	if fitsFromNorth != fitsFromSouth && (isMirroredNear || !isDeclaredNear) {
 		s.countsFromNorth = fitsFromNorth
 	}
 	return nil

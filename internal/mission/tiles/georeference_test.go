@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/internal/base/geo"
 )
 
 // The tile 14/9819/8472 covers 6.16 S, 35.75 E. Its row from the south is 7911.
@@ -15,7 +17,7 @@ func importTile(t *testing.T, row int, metadata ...string) (Description, error) 
 	for index := 0; index < len(metadata); index += 2 {
 		statements += fmt.Sprintf("INSERT INTO metadata VALUES ('%s', '%s');", metadata[index], metadata[index+1])
 	}
-	return ImportFile(t.Context(), t.TempDir(), writeDatabase(t, statements, encodeImage(t, 256, 256)))
+	return ImportFile(t.Context(), t.TempDir(), writeDatabase(t, statements, encodeImage(t, 256, 256)), geo.Origin{})
 }
 
 func TestStatedPositionDecidesTheDirectionOfTheRows(t *testing.T) {
@@ -32,6 +34,17 @@ func TestStatedPositionDecidesTheDirectionOfTheRows(t *testing.T) {
 		description, err := importTile(t, row, "scheme", scheme, "bounds", "-180,-85,180,85")
 		require.NoError(t, err)
 		require.True(t, description.Bounds.Contains(-6.16, 35.75), scheme)
+	}
+}
+
+func TestBoundsWithTheWrongSignDoNotMirrorTheMapOfTheMission(t *testing.T) {
+	for row, scheme := range map[int]string{7911: "", 8472: "xyz"} {
+		for _, bounds := range []string{"35.7,6.1,35.8,6.2", "35.7,-6.2,35.8,-6.1"} {
+			statements := fmt.Sprintf("%s INSERT INTO tiles VALUES (14, 9819, %d, ?1); INSERT INTO metadata VALUES ('scheme', '%s'), ('bounds', '%s');", plainSchema, row, scheme, bounds)
+			description, err := ImportFile(t.Context(), t.TempDir(), writeDatabase(t, statements, encodeImage(t, 256, 256)), geo.Origin{Latitude: -6.2, Longitude: 35.7})
+			require.NoError(t, err)
+			require.True(t, description.Bounds.Contains(-6.16, 35.75), "scheme %q, bounds %s: %v", scheme, bounds, description.Bounds)
+		}
 	}
 }
 
@@ -55,7 +68,7 @@ func TestImportThroughASymbolicLinkReadsTheWAL(t *testing.T) {
 	require.NoError(t, err)
 	linkPath := filepath.Join(t.TempDir(), "link.mbtiles")
 	require.NoError(t, os.Symlink(path, linkPath))
-	description, err := ImportFile(t.Context(), t.TempDir(), linkPath)
+	description, err := ImportFile(t.Context(), t.TempDir(), linkPath, geo.Origin{})
 	require.NoError(t, err)
 	require.True(t, description.Bounds.Contains(-6.16, 35.75), description.Bounds)
 }
@@ -74,7 +87,7 @@ func TestMapInAnotherProjectionIsRefused(t *testing.T) {
 func TestOverviewShowsTheRegionAroundADetailedArea(t *testing.T) {
 	directory := t.TempDir()
 	// 10/613/529 covers 5.97 to 6.32 S, and its lower half is blue.
-	_, err := ImportFile(t.Context(), directory, writeDatabase(t, plainSchema+"INSERT INTO tiles VALUES (10, 613, 494, ?1), (14, 9819, 7911, ?1)", encodeImage(t, 256, 256)))
+	_, err := ImportFile(t.Context(), directory, writeDatabase(t, plainSchema+"INSERT INTO tiles VALUES (10, 613, 494, ?1), (14, 9819, 7911, ?1)", encodeImage(t, 256, 256)), geo.Origin{})
 	require.NoError(t, err)
 	atlas := openAtlas(t, directory)
 	requireColor(t, atlas, 11, -6.25, 35.80, blue)
@@ -84,7 +97,7 @@ func TestOverviewShowsTheRegionAroundADetailedArea(t *testing.T) {
 
 func TestImportOfAMapInWALModeWritesNothingBesideIt(t *testing.T) {
 	path := writeDatabase(t, "PRAGMA journal_mode = WAL;"+plainSchema+"INSERT INTO tiles VALUES (14, 9819, 7911, ?1)", encodeImage(t, 256, 256))
-	_, err := ImportFile(t.Context(), t.TempDir(), path)
+	_, err := ImportFile(t.Context(), t.TempDir(), path, geo.Origin{})
 	require.NoError(t, err)
 	entries, err := os.ReadDir(filepath.Dir(path))
 	require.NoError(t, err)

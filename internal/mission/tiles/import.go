@@ -22,6 +22,8 @@ import (
 
 	"github.com/google/renameio/v2"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/vuhara/swarmnet/internal/base/geo"
 )
 
 const (
@@ -46,16 +48,17 @@ type importer struct {
 
 // ImportFile adds the MBTiles file at sourcePath to directory, in place of any map with the same name. It decodes every
 // tile, and draws the zoom levels that the file lacks above its deepest one. After an error, directory has the same maps.
-func ImportFile(ctx context.Context, directory, sourcePath string) (Description, error) {
-	description, err := importFile(ctx, directory, sourcePath)
+// The mission's origin decides the direction of the rows if the file contradicts itself.
+func ImportFile(ctx context.Context, directory, sourcePath string, origin geo.Origin) (Description, error) {
+	description, err := importFile(ctx, directory, sourcePath, origin)
 	if err != nil {
 		return Description{}, fmt.Errorf("cannot add the map %s: %w", sourcePath, cmp.Or(context.Cause(ctx), err))
 	}
 	return description, nil
 }
 
-func importFile(ctx context.Context, directory, sourcePath string) (_ Description, err error) {
-	input, err := openSource(ctx, sourcePath)
+func importFile(ctx context.Context, directory, sourcePath string, origin geo.Origin) (_ Description, err error) {
+	input, err := openSource(ctx, sourcePath, origin)
 	if err != nil {
 		return Description{}, err
 	}

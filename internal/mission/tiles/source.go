@@ -14,6 +14,8 @@ import (
 	"unicode"
 
 	"golang.org/x/net/html"
+
+	"github.com/vuhara/swarmnet/internal/base/geo"
 )
 
 const (
@@ -63,7 +65,7 @@ func checkFile(path string) error {
 	return nil
 }
 
-func openSource(ctx context.Context, path string) (*source, error) {
+func openSource(ctx context.Context, path string, origin geo.Origin) (*source, error) {
 	if err := checkFile(path); err != nil {
 		return nil, err
 	}
@@ -81,7 +83,7 @@ func openSource(ctx context.Context, path string) (*source, error) {
 	}
 	opened := &source{database: database, metadata: map[string]string{}}
 	if err = opened.readMetadata(ctx); err == nil {
-		err = cmp.Or(checkProjection(opened.metadata), opened.findRowDirection(ctx))
+		err = cmp.Or(checkProjection(opened.metadata), opened.findRowDirection(ctx, origin))
 	}
 	if err != nil {
 		return nil, errors.Join(err, database.Close())

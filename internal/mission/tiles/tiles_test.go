@@ -15,6 +15,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/internal/base/geo"
 )
 
 const plainSchema = "CREATE TABLE metadata (name, value); CREATE TABLE tiles (zoom_level, tile_column, tile_row, tile_data);"
@@ -94,7 +96,7 @@ func TestMapOfGDALHasEachColorAtItsPositionOnEveryZoomLevel(t *testing.T) {
 			if tileFormat == "JPEG" {
 				runGDAL(t, "gdaladdo", path, "2")
 			}
-			added, err := ImportFile(t.Context(), directory, path)
+			added, err := ImportFile(t.Context(), directory, path, geo.Origin{})
 			require.NoError(t, err)
 			atlas := openAtlas(t, directory)
 			require.Equal(t, []Description{added}, atlas.Maps)
@@ -126,7 +128,7 @@ func TestLayoutsOfOtherProgramsGiveTheSameMap(t *testing.T) {
 		"view": `CREATE TABLE map (zoom_level, tile_column, tile_row, tile_id); CREATE TABLE images (tile_id, tile_data); INSERT INTO map VALUES (3, 1, 2, 'a');
 			CREATE VIEW tiles AS SELECT zoom_level, tile_column, tile_row, tile_data FROM map JOIN images USING (tile_id); INSERT INTO images VALUES ('a', ?1)`,
 	} {
-		added, err := ImportFile(t.Context(), t.TempDir(), writeDatabase(t, statements, encodeImage(t, 512, 512)))
+		added, err := ImportFile(t.Context(), t.TempDir(), writeDatabase(t, statements, encodeImage(t, 512, 512)), geo.Origin{})
 		require.NoError(t, err, name)
 		require.Equal(t, []any{1, 512, true}, []any{added.TileCount, added.TilePixels, added.Bounds.Contains(-50, -100)}, name)
 		ids[added.ID] = true
@@ -137,7 +139,7 @@ func TestLayoutsOfOtherProgramsGiveTheSameMap(t *testing.T) {
 func TestBadFileGetsAClearErrorAndKeepsTheEarlierMap(t *testing.T) {
 	tile, directory := encodeImage(t, 256, 256), t.TempDir()
 	goodPath := writeDatabase(t, plainSchema+"WITH RECURSIVE n(x) AS (SELECT 0 UNION SELECT x + 1 FROM n WHERE x < 63) INSERT INTO tiles SELECT 8, x, 0, ?1 FROM n", tile)
-	earlier, err := ImportFile(t.Context(), directory, goodPath)
+	earlier, err := ImportFile(t.Context(), directory, goodPath, geo.Origin{})
 	require.NoError(t, err)
 	good, err := os.ReadFile(goodPath)
 	require.NoError(t, err)
@@ -167,13 +169,13 @@ func TestBadFileGetsAClearErrorAndKeepsTheEarlierMap(t *testing.T) {
 		withTile(encodeImage(t, 256, 128)):     "expected a square",
 		withTile(make([]byte, maxTileBytes+1)): "4194305 bytes",
 	} {
-		_, err := ImportFile(t.Context(), directory, path)
+		_, err := ImportFile(t.Context(), directory, path, geo.Origin{})
 		require.ErrorContains(t, err, expected)
 		require.ErrorContains(t, err, path)
 	}
 	cancelled, cancel := context.WithCancel(t.Context())
 	cancel()
-	_, err = ImportFile(cancelled, directory, goodPath)
+	_, err = ImportFile(cancelled, directory, goodPath, geo.Origin{})
 	require.ErrorIs(t, err, context.Canceled)
 	require.Equal(t, []Description{earlier}, openAtlas(t, directory).Maps)
 	entries, err := os.ReadDir(directory)
@@ -184,7 +186,7 @@ func TestBadFileGetsAClearErrorAndKeepsTheEarlierMap(t *testing.T) {
 func TestVectorTilesOfGDALAreRefused(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "roads.mbtiles")
 	runGDAL(t, "ogr2ogr", "-f", "MBTILES", path, writeFile(t, "roads.geojson", []byte(`{"type": "LineString", "coordinates": [[11, 47], [12, 48]]}`)))
-	_, err := ImportFile(t.Context(), t.TempDir(), path)
+	_, err := ImportFile(t.Context(), t.TempDir(), path, geo.Origin{})
 	require.ErrorIs(t, err, errVector)
 }
 
@@ -193,7 +195,7 @@ func TestAtlasNamesADamagedFileAndServesTheOthersWithTheMostDetailedLast(t *test
 	for name, zoom := range map[string]string{"a": "9", "b": "3", "cut": "5"} {
 		path := writeDatabase(t, plainSchema+"INSERT INTO tiles VALUES ("+zoom+", 1, 2, ?1)", encodeImage(t, 256, 256))
 		require.NoError(t, os.Rename(path, filepath.Join(filepath.Dir(path), name)))
-		_, err := ImportFile(t.Context(), directory, filepath.Join(filepath.Dir(path), name))
+		_, err := ImportFile(t.Context(), directory, filepath.Join(filepath.Dir(path), name), geo.Origin{})
 		require.NoError(t, err)
 	}
 	require.NoError(t, os.Truncate(filepath.Join(directory, "cut.mbtiles"), 9000))

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/mission/tiles"
 	"github.com/vuhara/swarmnet/internal/testbed/live/inprocess"
 )
@@ -29,7 +30,7 @@ func TestTilesNeedATokenAndOnlyAnIntactOneIsCached(t *testing.T) {
 		require.NoError(t, database.Close())
 	}
 	runStatements(sourcePath, "CREATE TABLE tiles (zoom_level, tile_column, tile_row, tile_data); INSERT INTO tiles VALUES (2, 1, 0, ?1), (2, 2, 0, ?1)")
-	added, err := tiles.ImportFile(t.Context(), directory, sourcePath)
+	added, err := tiles.ImportFile(t.Context(), directory, sourcePath, geo.Origin{})
 	require.NoError(t, err)
 	runStatements(filepath.Join(directory, "valley.mbtiles"), "UPDATE tiles SET tile_data = '<html>' || ?1 WHERE tile_column = 2")
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "copied.mbtiles"), []byte("text"), 0o644))
