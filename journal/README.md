@@ -594,3 +594,5 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [665: TAK and the command line gave a wrong position, recipient or finding](bugs/bug-665-tak-and-cli-answers.md)
 - [668: A device misstated its condition](bugs/bug-668-devices-misstate-their-condition.md)
 - [674: One recipient filled the drones, and one phone delayed the other persons](bugs/bug-674-shares-of-recipients-and-persons.md)
+- [Following the advice for a full subnet isolated the new device](bugs/bug-changed-subnet-isolates-a-device.md)
+- [The packaged service could not use another `data_directory`](bugs/bug-service-cannot-write-its-data-directory.md)

@@ -20,8 +20,6 @@ The "Open" part of each file in [bugs/](bugs) has what that fix left. Paths are 
 | Bug | Steps and cause | Proposal |
 |---|---|---|
 | A spare locks a rescuer out | Enroll and install a spare, restore an earlier `mission/`, publish, enroll a rescuer, and switch the spare on. `identity.findNextID` issues the ID again, and an ID with two certificates is revoked. The rescuer's mayday gets 403 | Offer a way to skip IDs after a restore |
-| A shorter prefix isolates a new device | Replace a handheld in a full subnet, and follow `export`'s advice. The prefix decides the broadcast address and the handhelds' addresses | Warn when an export's prefix differs from the earlier ones |
-| The service cannot use another `data_directory` | Set `/mnt/ssd`, or omit the key. `ProtectSystem=strict` has no `ReadWritePaths`. Seen once for each value, under systemd 252 | Let the installer write a drop-in, or refuse the value |
 
 **From independent tests of delivery, and a new user's trial**
 

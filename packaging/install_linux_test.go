@@ -12,27 +12,70 @@ import (
 	"github.com/vuhara/swarmnet/internal/field"
 )
 
-func TestInstallationKeepsRelativePathsHidesPasswordsAndRemovesTheOldAddress(t *testing.T) {
+// createInstallationFiles returns a directory with files, the users of a card, and a systemctl that does nothing.
+func createInstallationFiles(t *testing.T, files map[string]string) string {
 	directory := t.TempDir()
-	for name, content := range map[string]string{
+	files["card/etc/passwd"] = fmt.Sprintf("swarmnet:x:%d:%d::/:/usr/sbin/nologin\n", os.Getuid(), os.Getgid())
+	files["bin/systemctl"] = "#!/bin/sh\n"
+	for name, content := range files {
+		path := filepath.Join(directory, name)
+		require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o755))
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o755))
+	}
+	return directory
+}
+
+func runInstaller(directory string) ([]byte, error) {
+	command := exec.Command("sh", "swarmnet-install", filepath.Join(directory, "export"))
+	command.Env = append(os.Environ(), "DESTDIR="+filepath.Join(directory, "card"), "PATH="+filepath.Join(directory, "bin")+":"+os.Getenv("PATH"))
+	return command.CombinedOutput()
+}
+
+func TestInstallationLetsTheServiceWriteToItsDataDirectory(t *testing.T) {
+	for config, expected := range map[string]string{
+		"data_directory: /mnt/ssd # fast\n":                   "/mnt/ssd",
+		"data_directory: /mnt/my disk/\r\n":                   "/mnt/my disk",
+		`{"data_directory": "/mnt/a,b", "store_mb": 9000}`:    "/mnt/a,b",
+		"{data_directory: '/srv/node', store_mb: 9000}":       "/srv/node",
+		"# data_directory: /mnt/old\ndata_directory: state\n": "/etc/swarmnet/state",
+		"store_mb: 9000": "/etc/swarmnet/data",
+	} {
+		directory := createInstallationFiles(t, map[string]string{"export/addresses.ip": "", "export/drone.yaml": config, "card/etc/swarmnet/addresses.ip": ""})
+		output, err := runInstaller(directory)
+		require.NoError(t, err, "%s", output)
+		dropInPath := filepath.Join(directory, "card/etc/systemd/system/swarmnet@.service.d/data-directory.conf")
+		dropIn, err := os.ReadFile(dropInPath)
+		require.NoError(t, err)
+		require.Contains(t, string(dropIn), fmt.Sprintf("ReadWritePaths=%q\n", expected), config)
+		require.DirExists(t, filepath.Join(directory, "card", expected))
+
+		require.NoError(t, os.WriteFile(filepath.Join(directory, "export/drone.yaml"), []byte("data_directory: /var/lib/swarmnet"), 0o600))
+		output, err = runInstaller(directory)
+		require.NoError(t, err, "%s", output)
+		require.NoFileExists(t, dropInPath)
+	}
+}
+
+func TestInstallationRefusesADataDirectoryThatTheServiceCannotSee(t *testing.T) {
+	directory := createInstallationFiles(t, map[string]string{"export/addresses.ip": "", "export/drone.yaml": "data_directory: /home/pi/data"})
+	output, err := runInstaller(directory)
+	require.Error(t, err)
+	require.Contains(t, string(output), "cannot use the data_directory /home/pi/data")
+	require.NoDirExists(t, filepath.Join(directory, "card/etc/swarmnet"))
+}
+
+func TestInstallationKeepsRelativePathsHidesPasswordsAndRemovesTheOldAddress(t *testing.T) {
+	directory := createInstallationFiles(t, map[string]string{
 		"export/addresses.ip":            "address replace 172.20.0.2/16 broadcast + dev wlan0\n",
 		"card/etc/swarmnet/addresses.ip": "address replace 172.20.0.1/16 broadcast + dev wlan0\naddress replace 172.20.0.2/16 broadcast + dev mesh0\n",
 		"export/maps/valley.mbtiles":     "tiles",
 		"export/signing.key":             "key",
 		"export/drone.yaml": "mission_directory: .\nradio: {mesh_interfaces: [wlan0]}\ncamera: rtsp://admin:secret@127.0.0.1/thermal\n" +
 			"autopilot: {endpoint: 'udpin:127.0.0.1:14550', signing_key_file: signing.key}",
-		"card/etc/passwd":              fmt.Sprintf("swarmnet:x:%d:%d::/:/usr/sbin/nologin\n", os.Getuid(), os.Getgid()),
 		"card/etc/swarmnet/drone.yaml": "camera: rtsp://admin:earlier@127.0.0.1/thermal",
-		"bin/systemctl":                "#!/bin/sh\n",
-	} {
-		path := filepath.Join(directory, name)
-		require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o755))
-		require.NoError(t, os.WriteFile(path, []byte(content), 0o755))
-	}
+	})
 	for range 2 {
-		command := exec.Command("sh", "swarmnet-install", filepath.Join(directory, "export"))
-		command.Env = append(os.Environ(), "DESTDIR="+filepath.Join(directory, "card"), "PATH="+filepath.Join(directory, "bin")+":"+os.Getenv("PATH"))
-		output, err := command.CombinedOutput()
+		output, err := runInstaller(directory)
 		require.NoError(t, err, "%s", output)
 	}
 

@@ -40,6 +40,9 @@ func ExportDevices(registry *identity.Registry, devices []identity.Device, outpu
 	if err != nil {
 		return err
 	}
+	if err := checkEarlierExports(registry, templates.subnets, devices, outputDirectory); err != nil {
+		return err
+	}
 	if err := registry.CompleteGroupKey(); err != nil {
 		return err
 	}
@@ -85,9 +88,10 @@ func (e exporter) exportDevice(device identity.Device, directory string) error {
 			continue
 		}
 		if s.getHostCount() < e.addressCount {
-			return fmt.Errorf("the subnet %s of %s has %d addresses, but the mission needs %d: shorten its prefix in subnets.yaml", s.Prefix, s.Interface, s.getHostCount(), e.addressCount)
+			return fmt.Errorf("the subnet %s of %s has %d addresses, but the mission needs %d: shorten its prefix in subnets.yaml, and export and install every device again",
+				s.Prefix, s.Interface, s.getHostCount(), e.addressCount)
 		}
-		commands = fmt.Appendf(commands, "address replace %s broadcast + dev %s\n", s.getAddress(device.ID), s.Interface)
+		commands = append(commands, s.formatCommand(device.ID)...)
 	}
 	if err := renameio.WriteFile(filepath.Join(directory, addressFile), commands, 0o644); err != nil {
 		return err

@@ -49,6 +49,11 @@ func (s subnet) getAddress(id mesh.NodeID) netip.Prefix {
 	return netip.PrefixFrom(netip.AddrFrom4(address), s.Prefix.Bits())
 }
 
+// formatCommand returns the line of addressFile that gives id its address.
+func (s subnet) formatCommand(id mesh.NodeID) string {
+	return fmt.Sprintf("address replace %s broadcast + dev %s\n", s.getAddress(id), s.Interface)
+}
+
 // countAddresses returns the number of hosts that a subnet needs for the addresses of all members to differ.
 func countAddresses(registry *identity.Registry) int {
 	var droneCount, handheldCount int
