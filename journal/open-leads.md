@@ -94,20 +94,3 @@ An audit of 843f9177 found these.
 |---|---|---|
 | `tak.TestEachAlertOfALostDiskCanBeCancelled` | Once, at a load of 130: a handheld with a replaced disk did not list its four maydays within 30 s | Over 170 further runs passed. A first comparison that fails or is incomplete is repeated only with the next round, after up to 30 s |
 | The field trial `power_cuts` | At a load over 100, jobs end as `executor_crashed`, on 843f9177 too | It is the known issue of [four power losses](bugs/bug-power-losses-use-up-tries.md). CI now runs its other work at the lowest priority |
-
-## Documents
-
-The same audit found promises that were narrowed after failed runs: the repair within 5 s became a target, a mayday's immediate third copy gained an exception for bursts, and some repeats without a flag became limits.
-The guarantees also cover few messages on loaded Wi-Fi, where most stay `queued`.
-
-A reading of all documents found 40 contradictions, which were not checked again after the fixes. Those that affect a user's decisions:
-
-- The README and P3 promise each message once and in order. `messages.md` and `api.md` allow `early`, `maybe_repeat`, and repeats after a `gap`.
-- P3 deletes nothing unread. `api.md` lets a full inbox delete what a named reader has not read.
-- P2 lets a refusal outlast a crash. "Beyond the conditions" lets it return as `restarted`, `pending` or `unknown`.
-- `guarantees.md` says that a restart costs no right answer, and that handhelds in contact agree. `architecture.md` ends a job as `unknown` after 60 s, and `incidents.md` allows other groupings.
-- `messages.md` never slows urgent messages. `all-hands.md` limits their rate for each sender.
-- `api.md` keeps a key for the whole mission. `guarantees.md` drops it with a lost disk, a backup or the retention.
-- `field-guide.md` says that what you send waits on the phone. `tasks.md` does not repeat a task's answer.
-- `simulator.md` requires two copies after 5 s and a recovery after 3 s. The known issues allow 11 s and 20 s.
-- `deployment.md` says that devices which were enrolled after a backup keep working. That has an exception among the known issues.
