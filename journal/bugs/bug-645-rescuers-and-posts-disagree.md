@@ -38,11 +38,32 @@ While it runs beside this one, their sets of ending updates and of assigned find
 Its first 150 histories found two gaps of the fix: a root kept the status `new` under the same assignee, and the joined closed mayday above.
 Seed 1214 found a third: a handheld without the original action took its time from whichever extension a refold had read. An extension now has the time and the batch flag of its action.
 
+## Adoption replaced the rescuer's attestation
+
+The narrowed attestation lost the assignee, and still let one captured handheld close its own incidents in a revoked post's name, which the sixth release forbids.
+Formats 1 to 4 have no signatures, so one rescuer's true account equals a forged one. The only further evidence is a second rescuer.
+
+Now no handheld accepts a rescuer's signature for a post's event. A rescuer signs an `action_report` as itself. A post signs an extension for a root if that root is imported, its post is revoked,
+and the root's sender and another handheld agree on the action's ID, clock, status, verdict and assignee (`replica/adoption.go`). The history shows it "as reported by rescuers".
+
+| Option | Verdict |
+|---|---|
+| Show one rescuer's report as second-hand state | Rejected on paper. A closed mayday leaves the open list whatever its label |
+| Let an operator confirm each report | Rejected on paper. That is the work of closing each incident again |
+| Record in the roster which posts ran formats 1 to 4 | Rejected on paper. One handheld could still forge in those missions |
+| Report every action | Rejected on paper. Two reports of a closure would hide a reopening that only the sender has |
+
+A second hole was in the sixth release too: a delivery's first event needed only a valid signature, so any handheld could attest a closure of anybody's mayday by message. `extractRecords` now checks the signer.
+
+**Cost.** Only after a post's revocation, and for actions that no post has attested: one event for each action and rescuer, and one for each root. An action to all hands is reported by the sender's team, the assignee and eight others.
+
+**Tests.** `console/adoption_test.go`. `TestPostThatIsRevokedAfterTheImport…` expects the assignee again.
+
 ## Open
 
-- A new post gets an imported assignment as an acknowledgement. `TestPostThatIsRevokedAfterTheImport…` now expects that, and `TestKnownIssueReplacementLacksAnImportedAssignee` has its former assertion.
-  With separate processes, the row's own case is therefore only partly fixed: the mayday is closed on the new post, but the finding reads `acknowledged` there and `assigned` on the rescuers.
-- A forged acknowledgement or closure of the forger's own roots is still accepted, and the acknowledgement also shows on an unassigned finding with several senders. Refusing it needs the roster to say which posts ran formats 1 to 4.
+- An imported action that only one surviving rescuer has, or that the root's sender lacks, is not adopted. The new post shows that incident as new, which is the safe side.
+- Two captured handhelds can set the status of their own imported incidents.
+
 - Seed 1179 of the random histories showed another person's position once, after a restore of a disk whose phone was paired with `same_person`. By its log that is the known issue `SamePersonContinues…`; it was not traced further.
 - The oracle accepts any status on a rescuer while the posts show the incident as `new`, because the further root may be one that the rescuer may not read.
 - Two findings that were assigned separately still keep both assignees until the next action.

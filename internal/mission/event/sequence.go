@@ -27,3 +27,6 @@ func (e *Event) ChangesAssignee() bool {
 
 // IsExtension reports whether the event is an action that only applies the action ActionID to further roots.
 func (e *Event) IsExtension() bool { return e.Kind == KindAction && e.ActionID.Sequence != 0 }
+
+// IsAdopted reports whether the event is an extension that its Witness, a command post, has made from the reports of rescuers.
+func (e *Event) IsAdopted() bool { return e.IsExtension() && e.Witness != 0 }

@@ -83,6 +83,9 @@ func (f *folder) selectDeciding(roots []*event.Record) (deciding *event.Record) 
 
 func (f *folder) newAction(action *event.Record, messageIDs []string) Action {
 	body := decodeBody[client.Response](action)
+	if slices.ContainsFunc(event.ParseIDs(messageIDs...), func(id message.ID) bool { return f.isAdopted(action, id) }) {
+		body.Operator = adoptedOperator
+	}
 	return Action{
 		MessageID: action.ID.String(), Callsign: f.Roster.GetContact(action.GetAuthor()).Callsign, MessageIDs: append([]string{}, messageIDs...), Sequence: uint32(action.Clock),
 		Status: action.Status, Verdict: action.Verdict, Assignee: action.Assignee, AssigneeAddress: action.AssigneeAddress,

@@ -11,10 +11,13 @@ import (
 // Invariant: no reader derives the status of a root from events that another reader may lack. Where a command post has done
 // so, Detail.UnnamedIDs lists that root until an extension of the deciding action names it. See event.Event.IsExtension.
 
+// adoptedOperator is the Action.Operator of an action that a command post has taken from the reports of rescuers.
+const adoptedOperator = "as reported by rescuers"
+
 // addExtensions lists the action of each extension under the roots that the extension names. An action that this handheld
 // lacks is represented by the fields that all of its extensions share, because a refold has only some of those.
 func (f *folder) addExtensions(extensions []*event.Record) {
-	type substituteKey struct { // a rescuer's attestation must not speak for the roots of another
+	type substituteKey struct { // an adopted extension must not decide the roots of another
 		actionID message.ID
 		clock    uint64
 		status   client.ResponseStatus
@@ -32,7 +35,7 @@ func (f *folder) addExtensions(extensions []*event.Record) {
 				}}
 				action.ActionID, substitutes[key] = message.ID{}, action
 			}
-		} else if f.hasRescuerWitness(extension) { // action decides only the roots that it names itself
+		} else if extension.IsAdopted() { // action decides only the roots that it names itself
 			continue
 		}
 		for _, named := range extension.Names {
@@ -71,11 +74,14 @@ func (f *folder) hasRescuerWitness(e *event.Record) bool {
 	return e.GetSigner() != e.GetAuthor() && !f.Roster.GetContact(e.Witness).IsCommandPost
 }
 
-// isAttestedByRescuer reports whether a rescuer's signature applies action to the root id. It then decides no other root.
+// isAdopted reports whether only the reports of rescuers apply action to the root id.
+func (f *folder) isAdopted(action *event.Record, id message.ID) bool {
+	return slices.ContainsFunc(f.extensions[id], func(extension *event.Record) bool { return extension.ActionID == action.ID && extension.IsAdopted() })
+}
+
+// isAttestedByRescuer reports whether no command post's own record applies action to the root id. It then decides no other root.
 func (f *folder) isAttestedByRescuer(action *event.Record, id message.ID) bool {
-	return f.hasRescuerWitness(action) || slices.ContainsFunc(f.extensions[id], func(extension *event.Record) bool {
-		return extension.ActionID == action.ID && f.hasRescuerWitness(extension)
-	})
+	return f.hasRescuerWitness(action) || f.isAdopted(action, id)
 }
 
 // findOverrulingAction returns the action that takes the place of assignment on root, or nil. A post that had not heard of root

@@ -5,103 +5,27 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/mission/event"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 )
 
-// Invariant: what a rescuer has imported from formats 1 to 4 outlasts the loss of its disk and of the command post.
+// Invariant: what a rescuer has imported from formats 1 to 4 outlasts the loss of its disk.
 
 // kindBackup holds an event that its author has imported from an earlier format. Only repairs carry it, so it is no part
 // of the frozen formats, and the fold ignores it.
 const kindBackup event.Kind = "backup"
 
-// The results of getTrust. Other handhelds accept an event from trustedForOwnRoots on.
-const (
-	untrusted = iota
-	trustedForOwnRoots
-	trusted
-)
-
-// getTrust ranks the signer of e. A command post can attest the message of any handheld. A rescuer can attest only that a
-// revoked post has acknowledged or closed that rescuer's own roots, which it could end or send again itself.
-func (r *Replica) getTrust(e *event.Event) int {
-	contacts := r.config.GetRoster()
-	switch {
-	case e.GetSigner() == e.GetAuthor() || contacts.GetContact(e.Witness).IsCommandPost:
-		return trusted
-	case isStatusOfWitnessRoots(e) && contacts.GetContact(e.GetAuthor()).IsRevoked:
-		return trustedForOwnRoots
-	}
-	return untrusted
-}
-
-// isTrusted reports whether other handhelds accept the signer.
-func (r *Replica) isTrusted(e *event.Event) bool { return r.getTrust(e) > untrusted }
-
-// isStatusOfWitnessRoots reports whether e is an extension without a body and an assignee that names only roots of e.Witness.
-func isStatusOfWitnessRoots(e *event.Event) bool {
-	return e.IsExtension() && e.ActionID.Sender.ID == e.GetAuthor() && len(e.BodyHash) == 0 && e.Decision == restrictDecision(e.Decision) &&
-		!slices.ContainsFunc(e.ListSubjects(), func(id message.ID) bool { return id.Sender.ID != e.Witness })
-}
-
-// restrictDecision returns the part of decision that a rescuer may attest. An assignment becomes an acknowledgement, because
-// omitting it would let an earlier closure decide. That has no verdict, which would apply to other senders' merged sightings.
-func restrictDecision(decision event.Decision) event.Decision {
-	if decision.Status == client.ResponseClosed {
-		return event.Decision{Status: client.ResponseClosed, Verdict: decision.Verdict, ActionID: decision.ActionID}
-	}
-	return event.Decision{Status: client.ResponseAcknowledged, ActionID: decision.ActionID}
-}
-
-// listOwnNames returns the roots of the imported action that this handheld has sent.
-func (r *Replica) listOwnNames(action *event.Event) []message.ID {
-	return slices.DeleteFunc(slices.Clone(action.Names), func(id message.ID) bool { return id.Sender.ID != r.self })
+// isTrusted reports whether other handhelds accept the signer of e. Only a command post can attest another handheld's message.
+func (r *Replica) isTrusted(e *event.Event) bool {
+	return e.GetSigner() == e.GetAuthor() || r.isPost(e.Witness)
 }
 
 // deriveEventID returns the same ID of an event of author for the same purpose and source.
 func deriveEventID(author mesh.NodeID, purpose string, source message.ID) message.ID {
 	digest := sha256.Sum256(event.AppendID(wire.Buffer(purpose), source))
 	return message.ID{Sender: mesh.Peer{ID: author, Incarnation: mesh.Incarnation(binary.BigEndian.Uint64(digest[:]))}, Sequence: 1}
-}
-
-// offerAttestedAction attests the status of action as an extension to this handheld's own roots.
-func (t *transaction) offerAttestedAction(action *storedEvent) {
-	r := t.replica
-	part := action.Event
-	part.ID, part.ActionID, part.PositionID = deriveEventID(part.GetAuthor(), "attested by "+r.self.String(), part.ID), part.ID, message.ID{}
-	part.Names, part.Decision = r.listOwnNames(&part), restrictDecision(part.Decision)
-	record := event.Sign(part, nil, r.config.Signer)
-	record.ReceivedAt = action.ReceivedAt
-	t.addEvent(&input{record: record, isImported: true})
-}
-
-// getAttestedLink names the list of the actions of post that this handheld attests after its revocation.
-func getAttestedLink(post mesh.NodeID) string { return "attested/" + post.String() }
-
-// listAttestedAction takes each indexed event, and lists it if its revoked author may need this handheld as a witness.
-func (t *transaction) listAttestedAction(action *storedEvent) {
-	r := t.replica
-	if action.Witness == r.self && action.Kind == event.KindAction && !r.isTrusted(&action.Event) && len(r.listOwnNames(&action.Event)) > 0 {
-		t.hasAttestation = t.addLink(getAttestedLink(action.GetAuthor()), &action.Event) || t.hasAttestation
-	}
-}
-
-// offerAttestedActions runs once in each idleInterval, and acts once for each revoked post.
-func (r *Replica) offerAttestedActions() {
-	r.getMembership(r.self) // refreshes r.members
-	for _, id := range r.members.revokedIDs {
-		if r.members.roster.GetContact(id).IsCommandPost && !slices.Contains(r.offeredPosts, id) {
-			r.offeredPosts = append(r.offeredPosts, id)
-			r.enqueue(input{apply: func(t *transaction) {
-				for _, action := range t.listLinked(getAttestedLink(id)) {
-					t.offerAttestedAction(action)
-				}
-			}, isIndependent: true})
-		}
-	}
 }
 
 // backUpImport takes each new event. Formats 1 to 4 did not store the addressed team, so only this handheld knows that it may

@@ -71,7 +71,7 @@ func (r *Replica) startRepair() {
 		r.config.After(idleInterval, tick)
 		r.scheduleRounds()
 		r.advanceCatchUp()
-		r.offerAttestedActions()
+		r.reportImportedActions()
 		r.advanceSessions()
 	}
 	r.config.After(idleInterval, tick)

@@ -152,13 +152,13 @@ type Replica struct {
 	repair    repairer
 	scrub     scrubber
 	retention retention
-	// offeredPosts lists the revoked posts that offerAttestedActions has handled.
-	offeredPosts []mesh.NodeID
+	// reportedLinks holds the results of getImportedActionLink that reportImportedActions has handled since their last change.
+	reportedLinks map[string]bool
 }
 
 // New recovers the replica from config.Store, and registers it with config.Network.
 func New(config Config) *Replica {
-	r := &Replica{config: config, self: config.Environment.Self.ID, headers: map[message.ID]*event.Event{}}
+	r := &Replica{config: config, self: config.Environment.Self.ID, headers: map[message.ID]*event.Event{}, reportedLinks: map[string]bool{}}
 	r.queue.costlyHistories = map[string]bool{}
 	r.sets = newSetTable(config.Store)
 	r.recoverCatchUp()
@@ -209,7 +209,7 @@ func (r *Replica) extractRecords(delivery message.Delivery) (records []*event.Re
 	if reader := wire.NewReader(delivery.Event); reader.More() {
 		// The message is authenticated, so the signature of its own sender needs no check.
 		first := event.ReadRecord(reader)
-		if reader.Err() == nil && (first.GetSigner() == delivery.ID.Sender.ID || first.HasValidSignature(r.config.Signer)) {
+		if reader.Err() == nil && r.isTrusted(&first.Event) && (first.GetSigner() == delivery.ID.Sender.ID || first.HasValidSignature(r.config.Signer)) {
 			if first.Body, first.IsAddressed = first.RestoreBody(delivery.Body), true; first.Body != nil || first.Has(event.Status) {
 				records = append(records, first)
 			}
@@ -281,8 +281,8 @@ func (r *Replica) reportChange(change Change) {
 
 func (r *Replica) commit(t *transaction) {
 	r.lastCursor = t.lastCursor
-	if t.hasAttestation { // its post may already be revoked
-		r.offeredPosts = nil
+	for name := range t.changedLinks.All() {
+		delete(r.reportedLinks, name)
 	}
 	r.forgetHeaders(t)
 	t.putLinks()

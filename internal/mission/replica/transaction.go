@@ -124,7 +124,6 @@ type transaction struct {
 	addedBytes        int64 // to retention.sizeBytes
 	deferredCount     uint64
 	needsConfirmation bool // see retention
-	hasAttestation    bool // see listAttestedAction
 	needsRepair       bool // it has deleted a tombstone
 }
 
@@ -284,7 +283,7 @@ func (t *transaction) addEvent(step *input) {
 			added.Cursor = t.issueCursor(added.InboxCursor)
 		}
 		stored, t.lastCursor = &storedEvent{Record: &added}, max(t.lastCursor, added.Cursor)
-	case r.getTrust(&stored.Event) < r.getTrust(&added.Event): // only a trusted version can be passed on
+	case !r.isTrusted(&stored.Event) && r.isTrusted(&added.Event): // only a trusted version can be passed on
 		previous := *stored.Record
 		if stored.Event, stored.Signed, stored.Body = added.Event, added.Signed, added.Body; previous.Witness == r.self {
 			stored.keepImported(&previous)
@@ -324,7 +323,8 @@ func (t *transaction) indexEvent(stored *storedEvent) (isChanged bool) {
 	if stored.PositionID != (message.ID{}) {
 		isChanged = t.addLink(getPositionLink(stored.PositionID), &stored.Event) || isChanged
 	}
-	t.listAttestedAction(stored)
+	t.listImportedAction(stored)
+	t.adoptReportedActions(stored)
 	own := newAudience(&stored.Event, stored.Scopes)
 	if stored.Body != nil {
 		t.addItem(stored, own)

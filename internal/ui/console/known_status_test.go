@@ -7,10 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
-	"github.com/vuhara/swarmnet/internal/base/mesh"
-	"github.com/vuhara/swarmnet/internal/mission/event"
 	"github.com/vuhara/swarmnet/internal/mission/incident"
-	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 )
 
@@ -51,37 +48,5 @@ func TestKnownIssueRewordedMarkerMissesEarlierReaders(t *testing.T) {
 			m.deliverAll()
 		}
 		require.Equal(m.t, "closed", m.nodes[3].listIncidents("")[0].Text)
-	})
-}
-
-func TestKnownIssueReplacementLacksAnImportedAssignee(t *testing.T) {
-	knownissue.Expect(t, "a rescuer attests no assignee of a revoked post's action")
-	runMission(t, func(m *mission) {
-		id := m.send(m.nodes[1], "", client.Mayday{}, allHands)
-		m.deliverAll()
-		m.respond(m.nodes[0], id, client.ResponseAssigned, "h3")
-		m.deliverAll()
-		m.revoke(0)
-		m.revoke(firstPost)
-		m.restartFromThirdFormat(m.listNodes()...)
-		replacement := m.enrollEmptyPost("Replacement")
-		m.deliverAll()
-		require.Equal(m.t, []string{"mayday h1 active assigned h3"}, summarizeIncidents(replacement.listIncidents("")))
-	})
-}
-
-func TestKnownIssueRescuerForgesARevokedPostsStatus(t *testing.T) {
-	knownissue.Expect(t, "a rescuer's attestation of a status is accepted in a mission without a store of format 1 to 4")
-	runMission(t, func(m *mission) {
-		ids := event.ParseIDs(m.send(m.nodes[1], "", client.Mayday{}, allHands))
-		m.deliverAll()
-		m.revoke(firstPost)
-		closure := event.Event{
-			ID: message.ID{Sender: mesh.Peer{ID: m.nodes[firstPost].self}, Sequence: 1}, Kind: event.KindAction, Traits: event.Status, Clock: 1,
-			Scopes: []event.Scope{event.All}, Names: ids, Decision: event.Decision{Status: client.ResponseClosed},
-		}
-		require.NoError(m.t, m.nodes[1].ImportEvents(m.t.Context(), []*event.Record{{Event: closure}}))
-		m.deliverAll()
-		require.Len(m.t, m.nodes[0].listIncidents("status=open"), 1)
 	})
 }

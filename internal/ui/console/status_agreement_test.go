@@ -135,7 +135,7 @@ func TestPostThatIsRevokedAfterTheImportHasItsActionsPassedOn(t *testing.T) {
 		m.revoke(firstPost)
 		replacement := m.enrollEmptyPost("Replacement")
 		m.deliverAll()
-		require.Equal(m.t, []string{"mayday h1 active acknowledged"}, summarizeIncidents(replacement.listIncidents("")))
+		require.Equal(m.t, []string{"mayday h1 active assigned h3"}, summarizeIncidents(replacement.listIncidents("")))
 		require.Len(m.t, listAssignments(m.nodes[3]), 1)
 		require.Equal(m.t, []string{"mayday h1 active assigned h3"}, summarizeIncidents(m.nodes[1].listIncidents("")))
 	})
