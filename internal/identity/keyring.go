@@ -50,6 +50,7 @@ type Keyring struct {
 	groupSecret     groupSecret // of groupEpoch
 	groupCandidates secretCandidates
 	sealingEpoch    int                // see GetSealingEpoch
+	usedEpoch       int                // see GetUsedEpoch
 	signingKey      ed25519.PrivateKey // derived at first use
 	secrets         ordered.Map[mesh.NodeID, []byte]
 	ciphers         ordered.Map[keyScope, cipher.AEAD]

@@ -41,13 +41,24 @@ func (k *Keyring) hasWholeKeyTable() bool {
 
 // GetGroupSealer returns the one of IterateGroupCiphers with which this handheld seals data from sender, or nil on a drone.
 func (k *Keyring) GetGroupSealer(sender mesh.NodeID) cipher.AEAD {
-	laterCount := k.groupEpoch - k.GetSealingEpoch()
+	k.usedEpoch = k.GetSealingEpoch()
+	laterCount := k.groupEpoch - k.usedEpoch
 	for aead := range k.IterateGroupCiphers(sender) {
 		if laterCount--; laterCount < 0 {
 			return aead
 		}
 	}
 	return nil
+}
+
+// GetUsedEpoch returns the epoch of the latest result of GetGroupSealer.
+func (k *Keyring) GetUsedEpoch() int { return k.usedEpoch }
+
+// IsSealingKeySuperseded reports whether a part of a later table has replaced that of the key with which this handheld seals.
+// It can then bring neither key to a recipient that lacks both.
+func (k *Keyring) IsSealingKeySuperseded() bool {
+	epoch := k.GetSealingEpoch()
+	return epoch > 0 && epoch < k.keyEpoch
 }
 
 // GetKeyEpoch returns the epoch that an unverified key bulletin states, or 0 for another bulletin.

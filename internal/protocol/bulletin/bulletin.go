@@ -80,6 +80,7 @@ type Replicator struct {
 	confirmed           ordered.Map[mesh.Peer, uint64] // the latest version whose bulletins the peer holds
 	postponements       map[mesh.Peer]postponement
 	sources             map[uint64]mesh.NodeID // by ID, of the bulletins that have arrived since the latest addNewEntries
+	usedEpoch           int                    // the keyring's GetUsedEpoch at the latest Tick
 	broadcasts          keyBroadcasts
 	nextSyncTime        time.Duration
 	groupKeyTime        time.Duration // when the group key was last up to date
@@ -148,6 +149,10 @@ func (r *Replicator) Tick() {
 	}
 	if r.addNewEntries(); len(r.byItem) == 0 {
 		return
+	}
+	// A broadcast may have come from another partition, so the first use of its key ends the reliance on broadcasts.
+	if epoch := r.config.Keyring.GetUsedEpoch(); epoch != r.usedEpoch {
+		r.usedEpoch, r.postponements, r.nextSyncTime = epoch, nil, now
 	}
 	if now >= r.nextSyncTime {
 		r.nextSyncTime = now + syncInterval

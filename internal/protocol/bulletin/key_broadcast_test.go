@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/identity"
 	"github.com/vuhara/swarmnet/internal/net/radio"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/testbed/model/scenario"
@@ -77,4 +78,24 @@ func TestComparisonsReplaceTheLostBroadcastsOfAKeyTable(t *testing.T) {
 	}
 	f.revokeAndAwaitKeyTable(t)
 	require.NotZero(t, f.GetCounters()["bulletin_access_broadcasts"])
+}
+
+func TestHandheldThatUsesANewKeyBringsItToADroneThatHasMissedIt(t *testing.T) {
+	f, sender := newWiFiFixture(t), h(0)
+	mission, err := identity.GenerateMission(7, nil)
+	require.NoError(t, err)
+	f.publishBulletin(t, sender, mission.Authority.Revoke(h(1)))
+	f.Run(35 * time.Second)
+	tables, err := mission.Authority.RotateGroupKey(1, slices.Collect(f.getStack(sender).Keyring.All()))
+	require.NoError(t, err)
+	for _, signed := range tables { // as overheard from a drone of another partition
+		f.InjectPacket(sender, radio.Packet{Data: append([]byte{packetBulletin}, signed...)}, 0)
+	}
+	require.True(t, f.RunUntil(time.Second, func() bool { return f.getStack(sender).Keyring.GetSealingEpoch() == 1 }))
+	f.SendMayday(sender)
+	anchor := f.getStack(sender).Link.GetNeighbors()[0].Peer.ID
+	require.True(t, f.RunUntil(400*time.Millisecond, func() bool {
+		_, received := f.getStack(anchor).Keyring.GetKeyBulletins()
+		return len(received) == wifiTableCount
+	}))
 }

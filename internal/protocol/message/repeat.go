@@ -41,13 +41,16 @@ type repetition struct {
 	hasBlockedRepeat   bool          // at the start of this run, one may have waited for a message without content
 }
 
-// listLagging returns the recipients that should get a repeat of the new message m.
+// listLagging returns the recipients that should get a repeat of the new message m. They include the command posts if those
+// may never get the group key of m, because a repeat for few recipients needs none.
 func (b *outbox) listLagging(m *outgoing, recipients, deferred []mesh.NodeID) (lagging []mesh.NodeID) {
+	mayLackKey := m.BuildRepeatBody != nil && m.hasAudience() && b.keyring.IsSealingKeySuperseded()
 	for index := 0; m.BuildRepeatBody != nil && index < len(recipients); index++ {
 		key := streamKey{m.lane, recipients[index]}
 		used := b.getStreamUsage(key)
 		lagBytes := used.sizeBytes + used.messageCount*summaryBytes
-		if b.needsDrones(key) || containsID(deferred, recipients[index]) || lagBytes > maxLagBytes || b.getPath().GetAirtime(lagBytes) > maxLagAirtime {
+		if b.needsDrones(key) || containsID(deferred, recipients[index]) || lagBytes > maxLagBytes || b.getPath().GetAirtime(lagBytes) > maxLagAirtime ||
+			mayLackKey && recipients[index] != b.Self.ID && b.isCommandPost(recipients[index]) {
 			lagging = append(lagging, recipients[index])
 		}
 	}
@@ -63,6 +66,9 @@ func (b *outbox) needsDrones(key streamKey) bool {
 func (b *outbox) createRepeat(m *outgoing, recipients []mesh.NodeID) (*outgoing, []store.Operation) {
 	repeat := &outgoing{Request: Request{Content: m.Content}, sentAt: m.sentAt}
 	repeat.Body, repeat.lane, repeat.IsRepeat = m.BuildRepeatBody(m.id), b.selectRepeatLane(m.SenderPhone, recipients), true
+	if repeat.isAllHands() && len(recipients) <= maxSealedSlots && b.keyring.IsSealingKeySuperseded() {
+		repeat.Channel = "" // so that each pair's key seals it; its event still names all hands
+	}
 	repeat.setRecipients(recipients, b.listDeferred(repeat, recipients))
 	return repeat, b.createMessage(repeat)
 }
