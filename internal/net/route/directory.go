@@ -129,8 +129,11 @@ func (d *directory) observeLocation(id mesh.NodeID, observed location) (isOutdat
 		return isDifferent && d.canCorrect(observed, known.location)
 	}
 	previous := known.location
-	known.isStandIn = observed.isStandIn
-	known.time, known.anchor, known.epoch, known.isAbsent = max(known.time, observed.time), observed.anchor, observed.epoch, observed.isAbsent
+	// A record that wins by its epoch keeps its age. One of an earlier run would otherwise never exceed maxAgeError.
+	if observed.getEpochLead(known.location) == 0 {
+		observed.time = max(known.time, observed.time)
+	}
+	known.time, known.anchor, known.epoch, known.isStandIn, known.isAbsent = observed.time, observed.anchor, observed.epoch, observed.isStandIn, observed.isAbsent
 	known.isNews = known.isNews || isDifferent
 	if isDifferent && known.getAnchor() == d.routes.self {
 		known.registration = registration{isHandover: !known.isAbsent && d.isUsable(previous)}

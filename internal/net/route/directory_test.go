@@ -75,3 +75,27 @@ func TestEpochOrdersRecordsThatWereDelayed(t *testing.T) {
 		require.Equal(t, test.expectedAnchor, d.getLocation(id).anchor, name)
 	}
 }
+
+// A restart can draw an epoch just below the previous one. That run's record must not take on the age of those that it replaces.
+func TestRecordOfAnEarlierRunDoesNotStayYoung(t *testing.T) {
+	id, d := mesh.HandheldID(0), newTestDirectory(t)
+	d.observeLocation(id, location{anchor: 2, epoch: 1, time: maxAgeError})
+	d.observeLocation(id, location{anchor: 3, epoch: 5})
+	d.observeLocation(id, location{anchor: 2, epoch: 1, time: maxAgeError + 1})
+	require.Equal(t, uint16(2), d.getLocation(id).anchor)
+}
+
+func TestRefreshPeriodIsBoundedForAnySwarmAndCrowd(t *testing.T) {
+	d, id := newOpenDirectory(t), mesh.HandheldID(0)
+	for index := range 1000 {
+		d.ring.drones = append(d.ring.drones, mesh.DroneID(index))
+	}
+	for index := range 100 {
+		d.observeLocation(mesh.HandheldID(index), location{anchor: uint16(d.routes.self)})
+		d.registrar.anchored = append(d.registrar.anchored, mesh.HandheldID(index))
+	}
+	for now := time.Minute; now < 10*time.Minute; now += time.Second {
+		d.startRegistrations(now)
+		require.LessOrEqual(t, d.getRecord(id).registration.repeatTime, toLocationTime(now+maxRefreshPeriod))
+	}
+}

@@ -122,3 +122,9 @@ func (r *Router) CountFloodLinks() (count int) {
 	}
 	return count
 }
+
+// The parts of the time within which a handheld is reachable again after any loss.
+const MaxRefreshPeriod, MaxRecordDelay, MaxLookupInterval = maxRefreshPeriod, maxRecordDelay, maxLookupInterval
+
+// AddEpochs changes a handheld's epoch, as a restart does by a random amount.
+func (r *Router) AddEpochs(count int) { r.role.(*handheldRole).epochs.value += uint16(count) }

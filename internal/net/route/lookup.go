@@ -50,6 +50,7 @@ type lookups struct {
 	open                        ordered.Map[mesh.NodeID, *lookup]
 	watchers                    ordered.Map[mesh.NodeID, []mesh.NodeID] // drones, by handheld
 	checkLimiter, noticeLimiter *rate.Limiter
+	prefersFailed               bool // in the latest selectCheck
 }
 
 // locate returns the location of id, and starts or prolongs a lookup unless that is usable. mayBeReachable is false only on
@@ -98,17 +99,27 @@ func (d *directory) sendLookups(now time.Duration) {
 			d.addLookup(&all, id, now)
 		}
 	}
-	if d.lookups.checkLimiter.TokensAt(toLimiterTime(now)) < 1 {
-		checks = nil
-	}
-	slices.SortStableFunc(checks, func(a, b mesh.NodeID) int { // first lookups precede repeated ones
-		x, y := open.Get(a), open.Get(b)
-		return cmp.Or(cmp.Compare(min(x.interval, 2*minLookupInterval), min(y.interval, 2*minLookupInterval)), cmp.Compare(x.sendTime, y.sendTime))
-	})
-	for ; len(checks) > 0 && takeToken(d.lookups.checkLimiter, now); checks = checks[1:] {
-		d.addLookup(&all, checks[0], now)
+	for len(checks) > 0 && takeToken(d.lookups.checkLimiter, now) {
+		id := d.lookups.selectCheck(checks)
+		d.addLookup(&all, id, now)
+		checks = slices.DeleteFunc(checks, func(other mesh.NodeID) bool { return other == id })
 	}
 	d.sendBatches(all, "route_lookups")
+}
+
+// selectCheck returns the longest waiting of checks. It prefers first lookups and those of failed datagrams in turn, so that neither starves.
+func (l *lookups) selectCheck(checks []mesh.NodeID) mesh.NodeID {
+	l.prefersFailed = !l.prefersFailed
+	getRank := func(current *lookup) int {
+		if l.prefersFailed && current.hasFailed || !l.prefersFailed && current.interval == minLookupInterval {
+			return 0
+		}
+		return 1
+	}
+	return slices.MinFunc(checks, func(a, b mesh.NodeID) int {
+		x, y := l.open.Get(a), l.open.Get(b)
+		return cmp.Or(cmp.Compare(getRank(x), getRank(y)), cmp.Compare(x.sendTime, y.sendTime))
+	})
 }
 
 // getReplyTime returns for how long a handheld that is only unknown must be needed before a lookup. A need usually ends with its reply,

@@ -20,9 +20,9 @@ const (
 	// On a shared channel, the first repetition waits for repeatIntervalPerDrone for each drone if that is longer. After the start of a
 	// large swarm, all registrations would otherwise be repeated while they are still on their way.
 	repeatIntervalPerDrone = 100 * time.Millisecond
-	// The refresh period is refreshHopInterval for each hop of each record of the anchor, and at least minRefreshPeriod.
-	// The refresh thus costs a drone the same in a swarm of any size.
-	refreshHopInterval, minRefreshPeriod = 250 * time.Millisecond, 20 * time.Second
+	// The refresh period is refreshHopInterval for each hop of each record of the anchor, so that it costs a drone the same in
+	// swarms of different sizes. maxRefreshPeriod bounds the time for which lost registrations leave a handheld unreachable.
+	refreshHopInterval, minRefreshPeriod, maxRefreshPeriod = 250 * time.Millisecond, 20 * time.Second, time.Minute
 	// A registration may take spareHopCount more hops than its route costs, which ends it in a loop.
 	spareHopCount, maxHopCount = 8, maxDistance/hopDistance + spareHopCount
 )
@@ -30,7 +30,7 @@ const (
 // registration is the state of a record at its anchor. The zero value is unregistered.
 type registration struct {
 	replicas   replicas // to which it was sent in its present state
-	isHandover bool     // the record that the rendezvous drones had still leads to the handheld
+	isHandover bool     // the previous record, which the rendezvous drones may lack, still leads to the handheld
 	interval   int32    // in locationTimeUnit, as is repeatTime
 	repeatTime int32
 }
@@ -79,7 +79,7 @@ func (d *directory) startRegistrations(now time.Duration) {
 		return
 	}
 	meanHopCount := math.Sqrt(float64(len(d.ring.drones))) // to both rendezvous drones, in a swarm that covers an area
-	period := max(minRefreshPeriod, time.Duration(float64(len(r.anchored))*meanHopCount)*refreshHopInterval)
+	period := min(max(minRefreshPeriod, time.Duration(float64(len(r.anchored))*meanHopCount)*refreshHopInterval), maxRefreshPeriod)
 	for _, id := range r.anchored {
 		d.advanceRegistration(id, toLocationTime(period), now)
 	}
@@ -96,10 +96,10 @@ func (d *directory) advanceRegistration(id mesh.NodeID, period int32, now time.D
 	state, current := &d.getRecord(id).registration, d.ring.getReplicas(id)
 	previous, isUrgent := state.replicas, false
 	switch {
-	case current != previous && state.isHandover:
-		state.interval, isUrgent = period, !d.neighbors.isShared
+	case current != previous && d.neighbors.isShared && state.isHandover && len(d.ring.drones) <= d.ring.vicinityCount:
+		state.interval = period // the news reaches the rendezvous drones too
 	case current != previous && d.neighbors.isShared:
-		state.interval, isUrgent = min(toLocationTime(max(minRepeatInterval, time.Duration(len(d.ring.drones))*repeatIntervalPerDrone)), period), true
+		state.interval, isUrgent = min(toLocationTime(max(minRepeatInterval, time.Duration(len(d.ring.drones))*repeatIntervalPerDrone)), period), !state.isHandover
 	case current != previous:
 		state.interval, isUrgent = toLocationTime(minRepeatInterval), true
 	case toLocationTime(now) >= state.repeatTime:
