@@ -54,13 +54,6 @@ func (k *Keyring) GetGroupSealer(sender mesh.NodeID) cipher.AEAD {
 // GetUsedEpoch returns the epoch of the latest result of GetGroupSealer.
 func (k *Keyring) GetUsedEpoch() int { return k.usedEpoch }
 
-// IsSealingKeySuperseded reports whether a part of a later table has replaced that of the key with which this handheld seals.
-// It can then bring neither key to a recipient that lacks both.
-func (k *Keyring) IsSealingKeySuperseded() bool {
-	epoch := k.GetSealingEpoch()
-	return epoch > 0 && epoch < k.keyEpoch
-}
-
 // GetKeyEpoch returns the epoch that an unverified key bulletin states, or 0 for another bulletin.
 func GetKeyEpoch(signed []byte) int {
 	if len(signed) == 0 || signed[0] != bulletinGroupKey {

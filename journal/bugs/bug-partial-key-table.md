@@ -18,16 +18,17 @@ That lasts until `swarmnet publish` if a diverged mission directory has left a m
 
 **Open leads,** which were only read: a carrier opens a parcel once, so a post that gets one just before the new key may never list it.
 
-## After a second revocation
+## A mayday that outruns its key
 
 An independent test of the core showed that a post which lacked both epochs never got a `stored` mayday: the first bulletin of epoch 2 drops the table of epoch 1, with whose key the handheld still seals.
+The same happened after one revocation, if the sender left a partition once its mayday was `stored`, before the table had crossed. My first fix covered only the superseded table.
 
 | Option | Result |
 |---|---|
 | Seal with epoch 0 meanwhile | Every handheld that was ever revoked could read all messages to all hands for seconds after each revocation |
 | Keep and pass on the earlier table | Each node is in that state during an ordinary revocation, and a table has 48 KB. An earlier release ignores it, so a comparison would never end |
-| **Repeat the mayday to the posts** | Kept. The repeat is a direct message, which each pair's key seals, and incidents already merge it with its original. It costs one message for each mayday in those seconds |
+| **Repeat the mayday to the posts** | Kept. The repeat is a direct message, which each pair's key seals, and incidents already merge it with its original. It is sent unless a linked drone has confirmed the table, so it costs one message for each mayday without coverage or within 30 s of a bulletin, in a mission with a revocation |
 
-`message.TestMaydayUnderASupersededKeyReachesAPostThatLacksThatKey` fails without it.
+`bulletin.TestMaydayReachesAPostThatLacksItsGroupKey` fails without it.
 
-**Open.** Other rescuers of that partition, and the posts for a text to all hands, get it only with a whole table. So does a post if the table was dropped after the mayday was sent.
+**Open.** Other rescuers of that partition, and the posts for a text to all hands, get it only with a whole table. So does a post if the sender loses its link between the storing of the mayday and that of its repeat, or changes partitions between sending and storing it.

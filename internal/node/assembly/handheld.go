@@ -59,7 +59,7 @@ func NewHandheld(config Config) (*Handheld, error) {
 	})
 	n.Messages, err = message.NewEndpoint(message.EndpointConfig{
 		Environment: environment, Network: n.Router, Keyring: config.Keyring, Store: config.Store, Tuning: config.Tuning.Message,
-		PriorityContentType: client.ContentTypeSurvivor,
+		PriorityContentType: client.ContentTypeSurvivor, MayLackGroupKey: n.bulletins.MayDronesLackSealingKey,
 	})
 	return n, err
 }

@@ -168,6 +168,16 @@ func (r *Replicator) Tick() {
 	r.syncer.Tick()
 }
 
+// MayDronesLackSealingKey reports whether no linked drone is known to have the table of the group key with which this handheld seals.
+// Drones could then store a message that its recipients cannot open.
+func (r *Replicator) MayDronesLackSealingKey() bool {
+	r.addNewEntries()
+	epoch := r.config.Keyring.GetSealingEpoch()
+	return epoch > 0 && (epoch < r.keyEpoch || !slices.ContainsFunc(r.config.Links.GetNeighbors(), func(neighbor *link.Neighbor) bool {
+		return neighbor.Peer.ID.IsDrone() && r.confirmed.Get(neighbor.Peer) == r.version
+	}))
+}
+
 // checkGroupKey sets the fault group_key while this handheld cannot open the messages that others send to all hands.
 func (r *Replicator) checkGroupKey(now time.Duration) {
 	detail := ""

@@ -24,6 +24,8 @@ type EndpointConfig struct {
 	Tuning      Tuning
 	// PriorityContentType selects the messages that rank between the urgent and the ordinary ones. Empty selects none.
 	PriorityContentType string
+	// MayLackGroupKey, if not nil, reports whether the recipients may never get the key that seals a message to all hands now.
+	MayLackGroupKey func() bool
 }
 
 // Endpoint is a handheld's outbox and inbox. All methods and observers run on the event loop.
@@ -47,6 +49,7 @@ func NewEndpoint(config EndpointConfig) (*Endpoint, error) {
 	}
 	tuning := config.Tuning.applyDefaults()
 	p := newPort(config.Environment, config.Network, config.Keyring)
+	p.mayLackGroupKey = config.MayLackGroupKey
 	if err := migrateEndpoint(config.Store); err != nil {
 		return nil, err
 	}

@@ -46,6 +46,7 @@ type port struct {
 	pathsCongestedAt, congestionReviewAt time.Duration
 	log                                  *allhands.Endpoint // nil on a drone
 	courier                              *courier.Endpoint  // nil on a drone
+	mayLackGroupKey                      func() bool        // see EndpointConfig
 	topology                             Topology           // nil on a handheld
 }
 

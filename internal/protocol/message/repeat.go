@@ -44,7 +44,7 @@ type repetition struct {
 // listLagging returns the recipients that should get a repeat of the new message m. They include the command posts if those
 // may never get the group key of m, because a repeat for few recipients needs none.
 func (b *outbox) listLagging(m *outgoing, recipients, deferred []mesh.NodeID) (lagging []mesh.NodeID) {
-	mayLackKey := m.BuildRepeatBody != nil && m.hasAudience() && b.keyring.IsSealingKeySuperseded()
+	mayLackKey := m.BuildRepeatBody != nil && m.hasAudience() && b.needsPairKeys()
 	for index := 0; m.BuildRepeatBody != nil && index < len(recipients); index++ {
 		key := streamKey{m.lane, recipients[index]}
 		used := b.getStreamUsage(key)
@@ -57,6 +57,8 @@ func (b *outbox) listLagging(m *outgoing, recipients, deferred []mesh.NodeID) (l
 	return lagging
 }
 
+func (p *port) needsPairKeys() bool { return p.mayLackGroupKey != nil && p.mayLackGroupKey() }
+
 // needsDrones reports whether the stream may contain a message that only the drones still have.
 func (b *outbox) needsDrones(key streamKey) bool {
 	return b.byLostStream[key].messageCount > 0
@@ -66,7 +68,7 @@ func (b *outbox) needsDrones(key streamKey) bool {
 func (b *outbox) createRepeat(m *outgoing, recipients []mesh.NodeID) (*outgoing, []store.Operation) {
 	repeat := &outgoing{Request: Request{Content: m.Content}, sentAt: m.sentAt}
 	repeat.Body, repeat.lane, repeat.IsRepeat = m.BuildRepeatBody(m.id), b.selectRepeatLane(m.SenderPhone, recipients), true
-	if repeat.isAllHands() && len(recipients) <= maxSealedSlots && b.keyring.IsSealingKeySuperseded() {
+	if repeat.isAllHands() && len(recipients) <= maxSealedSlots && b.needsPairKeys() {
 		repeat.Channel = "" // so that each pair's key seals it; its event still names all hands
 	}
 	repeat.setRecipients(recipients, b.listDeferred(repeat, recipients))
