@@ -598,3 +598,4 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [The packaged service could not use another `data_directory`](bugs/bug-service-cannot-write-its-data-directory.md)
 - [682: Promises were narrowed, and the documents contradicted each other](bugs/bug-682-contradicting-promises.md)
 - [A handheld withheld a new group key from its drone for up to 30 s](bugs/bug-overheard-key-is-withheld.md)
+- [A recording without three H.264 frames read "no person detected"](bugs/bug-video-dropped-frames-in-a-file.md)

@@ -79,6 +79,9 @@ type packetReader struct {
 	allRuns []zerorun.Run
 	// lostChunks maps the file offset of each AVI chunk that has lost its ID to the time of the preceding frame.
 	lostChunks map[int64]time.Duration
+	// packetsAfterLoss is that of a frameNumberChecker. packetCount counts the frames so far.
+	packetsAfterLoss map[int]bool
+	packetCount      int
 }
 
 // inspectClip reads the whole file for evidence that ffmpeg's decoder does not give: lost packets, zeroed sectors, a
@@ -95,7 +98,7 @@ func inspectClip(ctx context.Context, path string, probed probedFile, track prob
 	}
 	sizeBytes, err := reader.findZeroRuns(ctx, file)
 	if err == nil {
-		err = reader.findTrackRuns(ctx, path)
+		err = cmp.Or(reader.findTrackRuns(ctx, path), reader.findLostReferences(ctx, path))
 	}
 	if err != nil {
 		return err
@@ -294,6 +297,9 @@ func (r *packetReader) addPacket(line string) {
 	// The ASF demuxer silently skips the frames of damaged blocks. A pause in a variable frame rate has no bytes.
 	if r.asf.blockBytes > 0 && r.frameStart > 0 && 2*(offset-r.videoEnd) > end-offset && (skippedBytes > 2*r.asf.blockBytes+(r.dataEnd-r.frameStart)/8 || r.hasLostSector(r.frameStart, dataStart)) {
 		r.damagedFrames = appendBounded(r.damagedFrames, r.videoEnd)
+	}
+	if r.packetCount++; r.packetsAfterLoss[r.packetCount] {
+		r.damagedFrames = appendBounded(r.damagedFrames, min(offset, r.videoEnd))
 	}
 	r.markLostBlocks(dataStart)
 	r.videoEnd, r.frameStart = max(r.videoEnd, end), cmp.Or(dataStart, r.frameStart)
