@@ -589,6 +589,7 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [Two tests failed now and then, and the product was right](bugs/bug-new-tests-that-raced.md)
 - [A carried mayday that preceded its group key was never shown](bugs/bug-parcel-before-its-key.md)
 - [A series of power losses failed a harmless job](bugs/bug-power-losses-use-up-tries.md)
+- [The start of a stream's password was printed](bugs/bug-stream-password-with-a-slash.md)
 - [Drones of two unversioned builds excluded each other](bugs/bug-unversioned-builds-accuse-each-other.md)
 - [616: Damage without a fault, a deleted record that returns, and a forgotten withdrawal](bugs/bug-616-losses-without-a-trace.md)
 - [665: TAK and the command line gave a wrong position, recipient or finding](bugs/bug-665-tak-and-cli-answers.md)

@@ -24,7 +24,7 @@ An independent check of 614, 616, 634, 636, 643, 665, 668 and 674, of the parcel
 - 616 and the parcel were only read, apart from their Go tests.
 - A rescuer's edit of over 4 KiB to a marker of all hands reaches other teams only by a repair, after 20 s, and its device gets no notice.
 - The output of an empty scan at an unknown resolution now differs from that of 843f9177. During an upgrade, that may make the known "correction" of a job that its handheld took back more frequent. An earlier drone's result has no warning in the API.
-- `rtsp://admin:12/key=rest@camera/live` prints `admin:12`, the start of a password that is not percent-encoded. `rtsp://camera:554/stream@1` prints as `rtsp://`.
+- `rtsp://admin:12/key=rest@camera/live` printed `admin:12`, the start of a password that is not percent-encoded. It is [fixed](bugs/bug-stream-password-with-a-slash.md).
 
 ## Changed tests
 

@@ -88,10 +88,10 @@ func RedactSource(source string) string {
 	return scheme + parsed.Host + path
 }
 
-// hasTruncatedUserInformation reports whether the authority of address may end within a password, as in admin:12/34@camera.
+// hasTruncatedUserInformation reports whether the authority of address may end before the end of a password, as in admin:12/34@camera.
 func hasTruncatedUserInformation(address string) bool {
-	end := strings.IndexAny(address, "/?#")
-	return end >= 0 && strings.Contains(address[:end], ":") && strings.Contains(secretName.Split(address[end:], 2)[0], "@")
+	end, atIndex := strings.IndexAny(address, "/?#"), strings.LastIndex(address, "@")
+	return end >= 0 && atIndex > end && strings.Contains(address[:atIndex], ":")
 }
 
 // ValidateStream checks the URL of a stream. Its error does not repeat the URL.

@@ -23,8 +23,9 @@ func TestRedactionRemovesAPasswordWithAnySeparator(t *testing.T) {
 		for _, format := range []string{
 			"rtsp://camera/user=admin&password=%s", "rtsp://camera:554/user=admin&password=%s&channel=1&stream=0.sdp",
 			"rtsp://camera/user=admin_password=%s_channel=1", "rtsp://admin:%s@camera/live", "http://camera/live?pwd=%s",
+			"rtsp://ad/min:%s@camera/live", "rtsp://admin:%s@camera:554/password=8642",
 		} {
-			for _, suffix := range []string{"8642", "x=8642", "x/8642"} {
+			for _, suffix := range []string{"8642", "x=8642", "x/8642", "key=8642", "/token=8642"} {
 				source := fmt.Sprintf(format, "9753"+string(separator)+suffix)
 				require.NotRegexp(t, "9753|8642", RedactSource(source), source)
 			}
