@@ -39,7 +39,8 @@ func TestPythonExampleScansSendsAndReads(t *testing.T) {
 
 	const imageDirectory = "../../internal/testbed/sampledata/synthetic/"
 	assert.Contains(t, runExample(0, "scan", imageDirectory+"person-24px.jpg"), "person at x")
-	assert.Contains(t, runExample(0, "scan", imageDirectory+"nobody.jpg"), "no person detected")
+	assert.Contains(t, runExample(0, "scan", imageDirectory+"nobody-from-40m.jpg"), "no person detected")
+	assert.Contains(t, runExample(1, "scan", imageDirectory+"nobody.jpg"), "ground resolution: unknown")
 	assert.Contains(t, runExample(1, "send", "no-such-callsign", "Hello"), "HTTP status 4")
 
 	assert.Contains(t, runExample(0, "send", "h1", "Meet at the school"), "is delivered")

@@ -133,7 +133,7 @@ func TestAcknowledgedFindingOutlivesTheDroneThatSawIt(t *testing.T) {
 
 	require.NoError(t, os.Rename(path, filepath.Join(s.directory, "DCIM", "moved.jpg")))
 	s.startDrone(0)
-	writeFile(t, filepath.Join(s.directory, "DCIM", "empty.jpg"), string(sampledata.EmptyImage))
+	writeFile(t, filepath.Join(s.directory, "DCIM", "empty.jpg"), string(sampledata.EmptyAerialImage))
 	jobs := s.waitForJobs(s.connectToLatest(), 2)
 	require.Equal(t, []any{2, client.FindingNobody, acknowledged.Result}, []any{len(jobs), jobs[0].Finding, jobs[1].Result})
 	page, err = post.ReadInbox(t.Context(), client.InboxQuery{})

@@ -108,7 +108,7 @@ func listJobIDs(t *testing.T, swarm *inprocess.Swarm, finding client.Finding) (i
 func TestMissedPersonIsReportedOnceAfterACorrection(t *testing.T) {
 	t.Parallel()
 	swarm, jobs := startCorrectedSwarm(t, func(*service.Member) {})
-	final, keepStatus := runScan(t, swarm, client.JobRequest{Input: sampledata.EmptyImage, AllowLate: true}), func(*job.Status) {}
+	final, keepStatus := runScan(t, swarm, client.JobRequest{Input: sampledata.EmptyAerialImage, AllowLate: true}), func(*job.Status) {}
 	require.Equal(t, []string{final.ID}, listJobIDs(t, swarm, client.FindingNobody))
 
 	jobs.sendCorrection(t, swarm, final.ID, job.Correction{State: job.Doubted}, keepStatus)
@@ -145,7 +145,7 @@ func TestCorrectionWaitsForTheFirstReportAndRemovesNoFinding(t *testing.T) {
 	})
 	swarm.SetCoverage(inprocess.CommandPost, true)
 	jobs.sendCorrection(t, swarm, final.ID, job.Correction{State: job.Disputed, Output: output}, func(*job.Status) {})
-	jobs.sendCorrection(t, swarm, final.ID, job.Correction{State: job.Corrected, Output: []byte(`{"verdict":"nobody_found","detections":[]}`)}, func(*job.Status) {})
+	jobs.sendCorrection(t, swarm, final.ID, job.Correction{State: job.Corrected, Output: []byte(`{"verdict":"nobody_found","resolution_m":0.1,"detections":[]}`)}, func(*job.Status) {})
 	assert.Equal(t, client.FindingNobody, waitForJob(t, swarm, final.ID, isCorrectedAndReported).Finding)
 	reports := listReports(t, swarm, inprocess.CommandPost)
 	require.Len(t, reports, 2)
@@ -162,9 +162,9 @@ func TestDoubtedScanWithdrawsItsGroundOnce(t *testing.T) {
 			}
 		})
 	})
-	final := runScan(t, swarm, client.JobRequest{Input: sampledata.EmptyImage, AllowLate: true})
+	final := runScan(t, swarm, client.JobRequest{Input: sampledata.EmptyAerialImage, AllowLate: true})
 	jobs.sendCorrection(t, swarm, final.ID, job.Correction{State: job.Doubted}, func(status *job.Status) {
-		status.Output = []byte(`{"verdict":"nobody_found","detections":[],"footprints":[{"quality":"good"}]}`)
+		status.Output = []byte(`{"verdict":"nobody_found","resolution_m":0.1,"detections":[],"footprints":[{"quality":"good"}]}`)
 	})
 	swarm.CallOnLoop(func() {
 		assert.Len(t, bodies, 1)
@@ -186,7 +186,7 @@ func TestPeopleInTheRecoveredResultOfAnUnknownJobAreReportedOnce(t *testing.T) {
 	}, inprocess.Timeout, 10*time.Millisecond)
 	require.Equal(t, client.JobRefused, final.State) // it stands for an unknown job, which takes 60 s
 	swarm.SetCoverage(inprocess.Alpha1, true)
-	makeUnknown, emptyOutput := func(status *job.Status) { status.State = job.Unknown }, []byte(`{"verdict":"nobody_found","detections":[]}`)
+	makeUnknown, emptyOutput := func(status *job.Status) { status.State = job.Unknown }, []byte(`{"verdict":"nobody_found","resolution_m":0.1,"detections":[]}`)
 
 	jobs.sendCorrection(t, swarm, final.ID, job.Correction{State: job.Recovered, Output: emptyOutput}, makeUnknown)
 	assert.Equal(t, []string{final.ID}, listJobIDs(t, swarm, client.FindingNotScanned), "an unverified result clears no image")

@@ -161,7 +161,7 @@ func TestOnlyPeopleAreReported(t *testing.T) {
 	t.Parallel()
 	swarm := inprocess.Start(t, inprocess.Options{})
 	hotSpots := runScan(t, swarm, client.JobRequest{Input: synthetic.Generate(1, 40_000), Kind: "hotspot", AllowLate: true})
-	nobody := runScan(t, swarm, client.JobRequest{Input: sampledata.EmptyImage, AllowLate: true})
+	nobody := runScan(t, swarm, client.JobRequest{Input: sampledata.EmptyAerialImage, AllowLate: true})
 	require.Equal(t, []client.Finding{client.FindingHotSpots, client.FindingNobody}, []client.Finding{hotSpots.Finding, nobody.Finding})
 	_, err := swarm.Connect(inprocess.Alpha1).WithdrawReport(t.Context(), hotSpots.ID)
 	require.ErrorContains(t, err, "has no survivor report")

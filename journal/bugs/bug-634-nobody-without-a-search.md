@@ -14,17 +14,18 @@ is faulty, and then also doubts results that were checked.
 
 ## A file without a height
 
-Only the text output and the page's card said that the resolution was unknown. The API, CSV, GeoJSON, a video's card and the example client gave an unqualified "nobody".
-The result itself now has that warning, which the released documents tell every client to display, as for a `weak` view. It adds 88 bytes to such a result.
-`TestNobodyAtAnUnknownResolutionHasAWarning` shows it, and the case "no height" of `TestVerdictAndQualityFollowTheGroundResolution` now expects the warning.
+Nothing in such a file tells a view that was too high from one that was not, and an empty scene has no object of a known size. So the product cannot know, and must not say "nobody".
+`Result.RequireKnownResolution` makes the scan `inconclusive`. It runs where a result is built, where a video's frames are merged, and where any output is parsed, which covers
+stored results, drones of an earlier release and external kinds.
 
-The verdict stays, because nothing in such a file tells a view that was too high from one that was not:
-
-| Option | Why not |
+| Option | Verdict |
 |---|---|
-| `inconclusive` for every such file | That is every plain PNG, TIFF and JPEG without people, also from a camera on the ground. Damaged files would no longer stand out, and the released documents give `nobody_found` for them |
-| A new verdict | Programs that follow the released enumeration would take every such file for one that was not searched |
-| Estimate the scale from the pixels | An empty scene has no object of a known size |
+| Keep `nobody_found`, with a warning | Built first. A program that reads `verdict` or `finding` still cleared the image |
+| A new verdict | It breaks programs that validate the released enumeration, and tells them no more |
+| **`inconclusive`, with that warning** | Chosen. Every released program already treats it as not searched. The warning appears only if nothing else is in doubt, so it still tells such a file from a damaged one |
+
+That changes a documented answer for every plain PNG, TIFF and JPEG without people, and the changelog has the upgrade step.
+Tests of damage would now pass on any file without a height, so they compare `GetVerdictIgnoringResolution` or use `nobody-from-40m.jpg`. `TestNobodyFoundNeedsAKnownResolution` shows the fix.
 
 ## Cost
 
@@ -36,6 +37,5 @@ One byte in a tombstone's index record, and one pass over the waiting repeats ea
 
 ## Open
 
-- A file without a height still has the verdict `nobody_found` (`TestKnownIssueFileWithoutAHeightReadsNobodyFound`); see above.
 - Results from before this release have no mark, and are doubted only within the minute. A running `submit --watch` repeats a doubted image only at its next start.
 - A drone still excludes only itself.

@@ -41,7 +41,7 @@ def fetch_pictures(trial: Trial, handheld: str, reports: list[dict]) -> list[dic
 def run_frames(trial: Trial) -> None:
     """Files of up to 12 frames with one person in a known frame, without a person, and with the person's frame truncated."""
     _, client = trial.start_swarm(3, 1)
-    empty_frame, person_frame = (SAMPLE_DIRECTORY / "nobody.jpg").read_bytes(), PERSON_IMAGE_PATH.read_bytes()
+    empty_frame, person_frame = (SAMPLE_DIRECTORY / "nobody-from-40m.jpg").read_bytes(), PERSON_IMAGE_PATH.read_bytes()
     for frame_count, person_index in ((2, 0), (2, 1), (12, 11), (12, trial.generator.randrange(1, 11)), (5, None)):
         content = b"".join(person_frame if index == person_index else empty_frame for index in range(frame_count))
         job = client.run_job("h0", trial.write_file(f"{frame_count}-{person_index}.mjpeg", content), allow_late=True).body

@@ -10,7 +10,7 @@ after(() => swarm.stop());
 
 test("replaces a scan without people by its correction", async () => {
   const page = await openRescuerPage(swarm, "h4");
-  await page.setInputFiles("#scan-files", getImagePath("nobody.jpg"));
+  await page.setInputFiles("#scan-files", getImagePath("nobody-from-40m.jpg"));
   await expectScanned(page, "Scanned: no person detected");
   const { jobs: [job] } = await swarm.request("/v1/handhelds/h4/jobs");
   let changes = { finding: "not_scanned", correction: { state: "doubted", drone: "d1" } };

@@ -69,7 +69,7 @@ test("says no person detected only for a thermal image that was scanned", async 
   await expectScanned(page, "Not scanned: the image is blank");
   await expectText(page, MARKUP);
   assert.doesNotMatch(await page.locator("#scan-list").innerText(), /no person detected|survivor|standby|predicted/i);
-  await page.setInputFiles("#scan-files", [readImage("nobody.jpg"), readImage("person-in-second-frame.seq")]);
+  await page.setInputFiles("#scan-files", [readImage("nobody-from-40m.jpg"), readImage("person-in-second-frame.seq")]);
   await expectScanned(page, "Scanned: no person detected");
   await expectScanned(page, /Frame 2 of/);
   await checkLayout(page, "outcomes");
@@ -78,7 +78,7 @@ test("says no person detected only for a thermal image that was scanned", async 
 test("counts the files that never become jobs", async () => {
   const page = await openRescuerPage(swarm, "h10");
   const createFile = (name, byteCount) => ({ name, mimeType: "image/jpeg", buffer: Buffer.alloc(byteCount) });
-  await page.setInputFiles("#scan-files", [readImage("nobody.jpg"), createFile("empty.jpg", 0), createFile("large.jpg", 17 << 20)]);
+  await page.setInputFiles("#scan-files", [readImage("nobody-from-40m.jpg"), createFile("empty.jpg", 0), createFile("large.jpg", 17 << 20)]);
   await expectScanned(page, /^1 nobody detected$/);
   for (const text of ["All 3", "2 no result", "The file is empty.", "the limit is 16 MiB"]) await expectText(page, text);
 });
@@ -113,7 +113,7 @@ test("gives every image of a batch of 60 one outcome across a reload, with a sum
   await page.route(/\/jobs\?.*name=/, (route) => (++postCount > 10 ? route.abort() : route.continue()));
   const names = Array.from({ length: 60 }, (_, index) => `image-${index}.jpg`);
   const blank = await createBlankImage(page, names[30]);
-  await page.setInputFiles("#scan-files", names.map((name, index) => (index === 30 ? blank : readImage("nobody.jpg", name))));
+  await page.setInputFiles("#scan-files", names.map((name, index) => (index === 30 ? blank : readImage("nobody-from-40m.jpg", name))));
   await expectText(page, "50 images not yet on the handheld");
   await waitUntil("the browser has saved the files", () => page.evaluate(() => dispatchEvent(new Event("beforeunload", { cancelable: true }))));
   await page.reload();

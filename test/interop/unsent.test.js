@@ -195,7 +195,7 @@ test("submits a phone's waiting images and messages after it is paired again", a
   const page = await openPhonePage(swarm, "h10", "Kim");
   let isOffline = true;
   await page.route(/\/(jobs\?.*name=|messages$)/, (route) => (isOffline ? route.abort() : route.continue()));
-  await page.setInputFiles("#scan-files", createImages("nobody.jpg", 2));
+  await page.setInputFiles("#scan-files", createImages("nobody-from-40m.jpg", 2));
   await sendMayday(page, "Paired twice");
   await waitUntilSaved(page);
   const { url } = await swarm.request("/v1/handhelds/h10/phones", { callsign: "Kim", same_person: true });
@@ -210,7 +210,7 @@ test("submits a phone's waiting images and messages after it is paired again", a
 test("retries an image that the handheld has refused to store", async () => {
   const page = await openRescuerPage(swarm, "h14");
   await page.route(/\/jobs\?.*name=/, (route) => route.fulfill({ status: 507, json: { status: 507, code: "store_full", detail: "the disk is full" } }), { times: 1 });
-  await page.setInputFiles("#scan-files", createImages("nobody.jpg", 1));
+  await page.setInputFiles("#scan-files", createImages("nobody-from-40m.jpg", 1));
   await expectText(page, "the disk is full");
   await pressButton(page, /^Retry$/);
   await expectScanned(page, "Scanned: no person detected");

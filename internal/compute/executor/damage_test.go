@@ -67,7 +67,7 @@ func getVerdictOrError(t *testing.T, file []byte) Verdict {
 	if _, err := Execute(t.Context(), KindPerson, file); err != nil {
 		return "error"
 	}
-	return scanLocalAndPrepared(t, file).Verdict
+	return scanLocalAndPrepared(t, file).GetVerdictIgnoringResolution()
 }
 
 func TestFileWithZeroedDataIsNotCleared(t *testing.T) {

@@ -19,7 +19,7 @@ const (
 	weakWarning   = "far view: in all or a part of it the detector misses about one person in three; a lower flight is more reliable"
 	noLensSuffix  = " (the file does not state its lens, so a wide one is assumed)"
 
-	// UnknownResolutionText qualifies VerdictNobodyFound for a rescuer if the result has no ResolutionM.
+	// UnknownResolutionText is the warning of a scan that only its lack of a ResolutionM keeps from VerdictNobodyFound.
 	UnknownResolutionText = "ground resolution: unknown, so a person may have been too small to detect"
 )
 

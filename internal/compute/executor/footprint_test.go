@@ -49,7 +49,7 @@ func TestVerdictAndQualityFollowTheGroundResolution(t *testing.T) {
 		"high, no pose":      {thermal.Camera{HeightM: 800, FocalLength: 1}, VerdictInconclusive, nil},
 		"high, no lens":      {thermal.Camera{Pose: down, HeightM: 800}, VerdictInconclusive, nil},
 		"high by the laser":  {thermal.Camera{FocalLength: 1, Target: &thermal.Target{DistanceM: 800}}, VerdictInconclusive, nil},
-		"no height":          {thermal.Camera{Pose: down, FocalLength: 1}, VerdictNobodyFound, nil},
+		"no height":          {thermal.Camera{Pose: down, FocalLength: 1}, VerdictInconclusive, nil},
 		"horizon, no height": {thermal.Camera{Pose: &thermal.Pose{Pitch: -10}, HeightM: -20, FocalLength: 1}, VerdictInconclusive, nil},
 		"small error":        {thermal.Camera{Pose: down, HeightM: 60, FocalLength: 1, PositionErrorM: 10}, VerdictNobodyFound, []Quality{weak, good}},
 		"large error":        {thermal.Camera{Pose: down, HeightM: 60, FocalLength: 1, PositionErrorM: 500}, VerdictNobodyFound, []Quality{inconclusive}},
@@ -61,7 +61,7 @@ func TestVerdictAndQualityFollowTheGroundResolution(t *testing.T) {
 		result := scanPrepared(t, sampledata.EmptyImage, PrepareOptions{Camera: &test.camera})
 		require.Equal(t, test.verdict, result.Verdict, name)
 		require.Equal(t, test.qualities, listQualities(result.Footprints), name)
-		require.Equal(t, test.verdict == VerdictInconclusive || name == "near the limit" || name == "no height", len(result.Warnings) > 0, name)
+		require.Equal(t, test.verdict == VerdictInconclusive || name == "near the limit", len(result.Warnings) > 0, name)
 	}
 }
 
@@ -83,7 +83,7 @@ func TestHeightLimitsAScanWithoutAPosition(t *testing.T) {
 			nadirProperties + `RelativeAltitude="60" LRFStatus="Normal" LRFTargetDistance="600"`: VerdictInconclusive,
 			positionProperties + `GpsStatus="Invalid" RelativeAltitude="800"`:                    VerdictInconclusive,
 		} {
-			require.Equal(t, expected, scanWithProperties(t, properties, options).Verdict, "%s %+v", properties, options)
+			require.Equal(t, expected, scanWithProperties(t, properties, options).GetVerdictIgnoringResolution(), "%s %+v", properties, options)
 		}
 	}
 }

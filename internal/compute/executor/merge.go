@@ -129,7 +129,7 @@ func (d Detector) buildResult(parts []findings) (Result, error) {
 	image.Frames = addResolutionWarnings(image.Frames)
 	result.Warnings = image.listWarnings()
 	result.Verdict = image.decideVerdict(d.kind, len(result.Detections))
-	result.AddUnknownResolutionWarning()
+	result.RequireKnownResolution()
 	result.locateDetections(func(index int) frameInfo { return image.Frames[index] })
 	if d.kind == KindPerson {
 		result.markRepeats()

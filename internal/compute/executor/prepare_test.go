@@ -114,8 +114,8 @@ func TestEveryFrameIsScannedAndNamed(t *testing.T) {
 	require.Len(t, result.Warnings, 1)
 	require.Contains(t, result.Warnings[0], "frame 3: unreadable image")
 
-	require.Equal(t, VerdictNobodyFound, scanFile(t, KindPerson, slices.Concat(empty, empty)).Verdict)
-	require.Equal(t, VerdictInconclusive, scanFile(t, KindPerson, slices.Concat(empty, person[:5000])).Verdict)
+	require.Equal(t, VerdictNobodyFound, scanFile(t, KindPerson, slices.Concat(empty, empty)).GetVerdictIgnoringResolution())
+	require.Equal(t, VerdictInconclusive, scanFile(t, KindPerson, slices.Concat(empty, person[:5000])).GetVerdictIgnoringResolution())
 }
 
 func TestHotSpotsAreNotPeople(t *testing.T) {
@@ -139,7 +139,7 @@ func TestStoredResultsWithoutAVerdictGetOne(t *testing.T) {
 	} {
 		result, err := ParseResult(stored.kind, []byte(`{"width":640,"height":512,"detections":`+stored.fields+`}`))
 		require.NoError(t, err)
-		require.Equal(t, stored.expected, result.Verdict)
+		require.Equal(t, stored.expected, result.GetVerdictIgnoringResolution())
 	}
 }
 

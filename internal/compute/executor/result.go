@@ -76,20 +76,29 @@ func ParseResult(kind string, output []byte) (Result, error) {
 			result.Verdict = VerdictBlank
 		}
 	}
-	result.AddUnknownResolutionWarning()
 	for index, footprint := range result.Footprints {
 		if footprint.Quality == "" && result.Verdict != VerdictPeopleFound && result.Verdict != VerdictNobodyFound {
 			result.Footprints[index].Quality = QualityInconclusive
 		}
 	}
+	result.RequireKnownResolution()
 	return result, nil
 }
 
-// AddUnknownResolutionWarning ensures that VerdictNobodyFound has a ResolutionM or a warning, which every client displays.
-func (r *Result) AddUnknownResolutionWarning() {
-	if r.Verdict == VerdictNobodyFound && r.ResolutionM == 0 {
+// RequireKnownResolution replaces a VerdictNobodyFound without a ResolutionM, because the camera may have been too high.
+func (r *Result) RequireKnownResolution() {
+	if r.Verdict == VerdictNobodyFound && r.ResolutionM <= 0 {
+		r.Verdict = VerdictInconclusive
 		r.AddWarning(UnknownResolutionText)
 	}
+}
+
+// GetVerdictIgnoringResolution returns the verdict from before RequireKnownResolution.
+func (r Result) GetVerdictIgnoringResolution() Verdict {
+	if r.Verdict == VerdictInconclusive && slices.Contains(r.Warnings, UnknownResolutionText) {
+		return VerdictNobodyFound
+	}
+	return r.Verdict
 }
 
 // validateExternal requires a known verdict, and makes r claim no more than a built-in kind would.

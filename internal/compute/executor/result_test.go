@@ -1,16 +1,16 @@
 package executor
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata"
 )
 
 func TestExternalKindSaysNobodyOnlyByAnExplicitAndConsistentVerdict(t *testing.T) {
-	const footprints = `,"footprints":[{"quality":"good","outline":[]}]}`
+	const footprints = `,"resolution_m":0.1,"footprints":[{"quality":"good","outline":[]}]}`
 	for fields, expected := range map[string]Verdict{
 		`"detections":[]`: "",
 		`"detections":[{"label":"car","confidence":0.93}]`: "",
@@ -26,19 +26,19 @@ func TestExternalKindSaysNobodyOnlyByAnExplicitAndConsistentVerdict(t *testing.T
 	}
 }
 
-func TestKnownIssueFileWithoutAHeightReadsNobodyFound(t *testing.T) {
-	knownissue.Expect(t, "a file that does not give its ground resolution reads nobody_found at any height")
-	require.NotEqual(t, VerdictNobodyFound, scanFile(t, KindPerson, sampledata.EmptyImage).Verdict)
-}
-
-func TestNobodyAtAnUnknownResolutionHasAWarning(t *testing.T) {
-	require.Contains(t, scanFile(t, KindPerson, sampledata.EmptyImage).Warnings, UnknownResolutionText)
-	for output, expected := range map[string][]string{
-		`{"verdict":"nobody_found","detections":[]}`:                    {UnknownResolutionText},
-		`{"verdict":"nobody_found","detections":[],"resolution_m":0.1}`: nil,
-	} {
-		stored, err := ParseResult(KindPerson, []byte(output))
-		require.NoError(t, err)
-		require.Equal(t, expected, stored.Warnings)
+func TestNobodyFoundNeedsAKnownResolution(t *testing.T) {
+	result := scanFile(t, KindPerson, sampledata.EmptyImage)
+	require.Equal(t, []any{VerdictInconclusive, []string{UnknownResolutionText}}, []any{result.Verdict, result.Warnings})
+	require.Equal(t, VerdictNobodyFound, scanFile(t, KindPerson, sampledata.EmptyAerialImage).Verdict)
+	require.Equal(t, VerdictInconclusive, scanFile(t, KindPerson, slices.Concat(sampledata.EmptyAerialImage, sampledata.EmptyImage)).Verdict)
+	for _, kind := range []string{KindPerson, "external"} {
+		for output, expected := range map[string][]any{
+			`{"verdict":"nobody_found","detections":[]}`:                    {VerdictInconclusive, []string{UnknownResolutionText}},
+			`{"verdict":"nobody_found","detections":[],"resolution_m":0.1}`: {VerdictNobodyFound, []string(nil)},
+		} {
+			stored, err := ParseResult(kind, []byte(output))
+			require.NoError(t, err)
+			require.Equal(t, expected, []any{stored.Verdict, stored.Warnings})
+		}
 	}
 }

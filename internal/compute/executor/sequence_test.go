@@ -128,7 +128,7 @@ func TestFileIsNotClearedOnAPartOfIt(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			result := scanLocalAndPrepared(t, file)
-			require.Equal(t, VerdictInconclusive, result.Verdict)
+			require.Equal(t, VerdictInconclusive, result.GetVerdictIgnoringResolution())
 			require.Contains(t, result.Warnings[0], "frame 2: ")
 		})
 	}
@@ -136,7 +136,7 @@ func TestFileIsNotClearedOnAPartOfIt(t *testing.T) {
 
 func TestThumbnailAndTrailingDataAreNoFrames(t *testing.T) {
 	result := scanLocalAndPrepared(t, append(encodeMultiPicture(0x010001, len(sampledata.PersonImage)), "debug log \xff\xd8\xff\x01 of the camera"...))
-	require.Equal(t, []any{VerdictNobodyFound, 0}, []any{result.Verdict, result.FrameCount})
+	require.Equal(t, []any{VerdictNobodyFound, 0}, []any{result.GetVerdictIgnoringResolution(), result.FrameCount})
 	for _, name := range []string{"dji-h20t-rjpeg.jpg", "dji-m30t-dji_0013_r.jpg", "dji-m3t-dji_0002_r.jpg", "dji-m4t-dji_0002_r.jpg", "dji-xts-dji_0002_r.jpg"} {
 		file, err := openFile(sampledata.ReadFile(t, "thermal-formats/"+name))
 		require.NoError(t, err)

@@ -36,7 +36,7 @@ func requireGap(t *testing.T, content []byte, reason string, unscannedS float64)
 	t.Helper()
 	report, err := scanContent(t, content, findNobody)
 	require.Error(t, err)
-	require.Equal(t, executor.VerdictInconclusive, report.Verdict)
+	require.Equal(t, executor.VerdictInconclusive, report.GetVerdictIgnoringResolution())
 	require.True(t, slices.ContainsFunc(report.Gaps, func(gap Gap) bool {
 		return strings.Contains(gap.Reason, reason) && gap.StartS <= unscannedS && gap.EndS >= unscannedS
 	}), "expected %q at %v s: %v", reason, unscannedS, report.Gaps)
@@ -52,7 +52,7 @@ func TestIntactClipIsClearedAndAJoinedOneIsNot(t *testing.T) {
 			clip := encodeStill(t, "empty.jpg", append(slices.Clone(arguments), name)...)
 			report, err := scanContent(t, clip, findNobody)
 			require.NoError(t, err)
-			require.Equal(t, executor.VerdictNobodyFound, report.Verdict)
+			require.Equal(t, executor.VerdictNobodyFound, report.GetVerdictIgnoringResolution())
 			report, err = scanContent(t, bytes.Repeat(clip, 2), findNobody)
 			require.Error(t, err)
 			require.Contains(t, fmt.Sprint(report.Gaps), "another recording")
@@ -138,7 +138,7 @@ func TestJoinedTransportStreamsHaveNoGap(t *testing.T) {
 	samplevideo.RunInParallel(t)
 	report, err := scanContent(t, bytes.Repeat(encodeStill(t, "empty.jpg", "-t", "2", "-r", "25", "a.ts"), 3), findNobody)
 	require.NoError(t, err)
-	require.Equal(t, executor.VerdictNobodyFound, report.Verdict)
+	require.Equal(t, executor.VerdictNobodyFound, report.GetVerdictIgnoringResolution())
 }
 
 func TestGapOfATruncatedWMVReachesItsStatedEnd(t *testing.T) {

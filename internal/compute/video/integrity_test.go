@@ -39,7 +39,7 @@ func requireUnsearchedGap(t *testing.T, clip []byte, reason string, marginS floa
 		case offsetS > gap.StartS+marginS && offsetS < gap.EndS:
 			impairedCount++
 			require.False(t, isSearched, "the frame at %v s is in %v", offsetS, gap)
-			require.NotEqual(t, executor.VerdictNobodyFound, result.Verdict)
+			require.NotEqual(t, executor.VerdictNobodyFound, result.GetVerdictIgnoringResolution())
 		}
 	}
 	require.Positive(t, impairedCount)
@@ -99,7 +99,7 @@ func readStream(t *testing.T, source string, isDone func(gaps []Gap) bool) (firs
 	require.ErrorIs(t, err, context.Canceled)
 	result, err := scanForPeople(t.Context(), first)
 	require.NoError(t, err)
-	return result.Verdict, gaps
+	return result.GetVerdictIgnoringResolution(), gaps
 }
 
 func TestH265StreamIsReadFromItsFirstKeyFrame(t *testing.T) {

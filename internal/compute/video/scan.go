@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -28,6 +29,7 @@ type Report struct {
 // AddWholeGap records that any part of the video may be missing for reason. The report then clears nothing.
 func (r *Report) AddWholeGap(reason string) {
 	gap := Gap{EndS: r.DurationS, Reason: reason}
+	r.Warnings = slices.DeleteFunc(slices.Clone(r.Warnings), func(warning string) bool { return warning == executor.UnknownResolutionText })
 	r.Gaps, r.Warnings = AddGap(r.Gaps, gap), append(r.Warnings, gap.String())
 	if len(r.Detections) == 0 {
 		r.Verdict = executor.VerdictInconclusive
@@ -124,7 +126,7 @@ func (m *merger) addFrame(frame scannedFrame) {
 		m.gapStart, m.gapReason = frame.Offset, frame.err.Error()
 		return
 	}
-	m.hasVerdict[result.Verdict], report.Width, report.Height = true, result.Width, result.Height
+	m.hasVerdict[result.GetVerdictIgnoringResolution()], report.Width, report.Height = true, result.Width, result.Height
 	if result.Position == nil {
 		m.unlocatedCount++
 	}
@@ -164,7 +166,7 @@ func (m *merger) finishReport(duration time.Duration, readGaps []Gap) *Report {
 		report.ResolutionM = 0
 	}
 	report.Verdict = m.getVerdict(m.firstErr != nil || len(readGaps) > 0)
-	report.AddUnknownResolutionWarning()
+	report.RequireKnownResolution()
 	return report
 }
 

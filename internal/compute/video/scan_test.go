@@ -71,7 +71,7 @@ func TestFrameCountFollowsTheMovementWithoutTelemetry(t *testing.T) {
 	})
 	require.NoError(t, err)
 	require.Less(t, moving.FrameCount, 20)
-	require.Equal(t, executor.VerdictNobodyFound, moving.Verdict)
+	require.Equal(t, executor.VerdictNobodyFound, moving.GetVerdictIgnoringResolution())
 	require.Equal(t, Coverage{8, []Gap{}}, moving.Coverage)
 }
 
@@ -97,7 +97,7 @@ func TestClipIsNeverClearedOnAPart(t *testing.T) {
 	} {
 		report, err := scanContent(t, test.content, test.scanFrame)
 		require.Error(t, err, reason)
-		require.Equal(t, executor.VerdictInconclusive, report.Verdict)
+		require.Equal(t, executor.VerdictInconclusive, report.GetVerdictIgnoringResolution())
 		require.True(t, slices.ContainsFunc(report.Gaps, func(gap Gap) bool {
 			return gap.Reason == reason && gap.StartS > 1 && gap.StartS <= test.unscannedS && gap.EndS >= test.unscannedS
 		}), "%s: %v", reason, report.Gaps)
@@ -118,7 +118,7 @@ func TestSecondVideoTrackIsAGap(t *testing.T) {
 	clip := samplevideo.RunFFmpeg(t, "-i", "empty.jpg", "-i", "person.jpg", "-map", "0", "-map", "1", "-c", "copy", "two.mkv")
 	report, err := scanContent(t, clip, scanForPeople)
 	require.ErrorContains(t, err, "2 video tracks")
-	require.Equal(t, executor.VerdictInconclusive, report.Verdict)
+	require.Equal(t, executor.VerdictInconclusive, report.GetVerdictIgnoringResolution())
 }
 
 func TestBlankPartIsAGap(t *testing.T) {
@@ -126,7 +126,7 @@ func TestBlankPartIsAGap(t *testing.T) {
 	clip := samplevideo.RunFFmpeg(t, "-loop", "1", "-framerate", "10", "-i", "empty.jpg", "-t", "4", "-vf", "format=yuv420p,drawbox=t=fill:enable='gte(t,2)'", "-preset", "ultrafast", "-crf", "8", "blank.mkv")
 	report, err := scanContent(t, clip, scanForPeople)
 	require.NoError(t, err)
-	require.Equal(t, executor.VerdictInconclusive, report.Verdict)
+	require.Equal(t, executor.VerdictInconclusive, report.GetVerdictIgnoringResolution())
 	require.Equal(t, []string{
 		"not scanned from 0:02.0 to 0:04.0: blank image, not checked for people",
 		"no ground position: 3 of 3 frames have no position from a subtitle track or an .SRT file",
@@ -208,7 +208,7 @@ func TestFramesAfterAChangeOfSizeAreAGap(t *testing.T) {
 		return executor.Result{Verdict: executor.VerdictNobodyFound}, nil
 	})
 	require.ErrorContains(t, err, reasonRescaled)
-	require.Equal(t, executor.VerdictInconclusive, report.Verdict)
+	require.Equal(t, executor.VerdictInconclusive, report.GetVerdictIgnoringResolution())
 	require.Len(t, report.Gaps, 1)
 	require.InDelta(t, 1, report.Gaps[0].StartS, 0.2)
 	require.InDelta(t, 2, report.Gaps[0].EndS, 0.2)

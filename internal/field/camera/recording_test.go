@@ -423,14 +423,14 @@ func TestEachPageOfAGrowingTIFFIsScannedOnce(t *testing.T) {
 		c.writeFile("a.tif", encodeStack(t, pages[:index+1]...), flightStart.Add(time.Duration(index+1)*4*time.Second))
 		require.NoError(t, c.pollDirectory(0))
 	}
-	require.Equal(t, executor.VerdictNobodyFound, c.scanRequest(1).Verdict)
+	require.Equal(t, executor.VerdictNobodyFound, c.scanRequest(1).GetVerdictIgnoringResolution())
 	result := c.scanRequest(2)
 	require.Equal(t, []int{1, 2}, []int{len(result.Detections), result.Detections[0].Frame})
 	requireCovered(t, result, 15*12)
 	c.restartDirectory()
 	c.writeFile("a.tif", encodeStack(t, append(pages, sampledata.EmptyImage)...), time.Now())
 	require.NoError(t, c.pollDirectory(0))
-	require.Equal(t, executor.VerdictNobodyFound, c.scanRequest(3).Verdict)
+	require.Equal(t, executor.VerdictNobodyFound, c.scanRequest(3).GetVerdictIgnoringResolution())
 }
 
 func TestFisheyeLensDoesNotFailTheScan(t *testing.T) {
@@ -548,7 +548,7 @@ func TestFirstPageOfATIFFIsNotScannedAgainAfterARestart(t *testing.T) {
 	c.restartDirectory()
 	c.writeFile("a.tif", encodeStack(t, sampledata.PersonImage, sampledata.EmptyImage), time.Now())
 	require.NoError(t, c.pollDirectory(0))
-	require.Equal(t, executor.VerdictNobodyFound, c.scanRequest(1).Verdict)
+	require.Equal(t, executor.VerdictNobodyFound, c.scanRequest(1).GetVerdictIgnoringResolution())
 }
 
 // growTIFFAndEnroll returns a camera with an empty store. Its predecessor scanned a TIFF file after each of pages, and delivered only the report of one.
@@ -576,7 +576,7 @@ func TestGrownTIFFIsNotReportedAgainAfterANewEnrollment(t *testing.T) {
 	c := growTIFFAndEnroll(t, 0, sampledata.PersonImage)
 	c.writeFile("a.tif", encodeStack(t, sampledata.PersonImage, sampledata.EmptyImage), time.Now())
 	require.NoError(t, c.pollDirectory(0))
-	require.Equal(t, executor.VerdictNobodyFound, c.scanRequest(0).Verdict)
+	require.Equal(t, executor.VerdictNobodyFound, c.scanRequest(0).GetVerdictIgnoringResolution())
 
 	c = growTIFFAndEnroll(t, 0, sampledata.PersonImage)
 	c.writeFile("a.tif", encodeStack(t, sampledata.PersonImage), time.Now())

@@ -32,6 +32,8 @@ func (l *Library) applyCorrections(stored record) client.Video {
 	case doubtedCount > 0:
 		corrected.Finding = client.FindingNotScanned
 		corrected.Summary = fmt.Sprintf("not cleared: the scans of %d of its frames are in doubt; upload it again", doubtedCount)
+	case corrected.Finding == client.FindingNobody && result.ResolutionM == 0: // an earlier release has stored it
+		corrected.Finding, corrected.Summary = client.FindingNotScanned, executor.UnknownResolutionText
 	default:
 		return corrected
 	}

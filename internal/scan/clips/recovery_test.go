@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/scan/clips"
 	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/testbed/live/inprocess"
@@ -81,6 +82,7 @@ func TestVideoWhoseFileHasChangedIsNotCleared(t *testing.T) {
 		require.NoError(t, err)
 		require.NotEqual(t, client.FindingNobody, finished.Finding, name)
 		require.Equal(t, "inconclusive", finished.Result.Verdict)
+		require.NotContains(t, finished.Result.Warnings, executor.UnknownResolutionText, "the change must be the cause")
 		require.Contains(t, finished.Error, "changed or truncated")
 		f.awaitFault(true)
 		require.NoError(t, library.DeleteVideo(f.user, id))

@@ -14,7 +14,7 @@ import (
 
 func TestVideoInADirectoryIsScannedOrAnError(t *testing.T) {
 	t.Chdir(t.TempDir())
-	for name, content := range map[string][]byte{"a.MP4": samplevideo.EncodeFlight(t, "person.jpg", "-sn"), "a.SRT": samplevideo.FormatTelemetry(), "b.jpg": sampledata.EmptyImage} {
+	for name, content := range map[string][]byte{"a.MP4": samplevideo.EncodeFlight(t, "person.jpg", "-sn"), "a.SRT": samplevideo.FormatTelemetry(), "b.jpg": sampledata.EmptyAerialImage} {
 		require.NoError(t, os.WriteFile(name, content, 0o600))
 	}
 	detector, err := executor.GetDetector(executor.KindPerson)

@@ -10,6 +10,10 @@ var (
 	PersonImage []byte
 	//go:embed synthetic/nobody.jpg
 	EmptyImage []byte
+	// EmptyAerialImage is EmptyImage with a height, a direction and a lens, which give its ground resolution.
+	//
+	//go:embed synthetic/nobody-from-40m.jpg
+	EmptyAerialImage []byte
 	// SlowImage is a progressive JPEG with 3,000 scans, which takes a plain decoder most of a minute.
 	//
 	//go:embed synthetic/progressive-3000-scans.jpg

@@ -3,7 +3,6 @@ package cli
 import (
 	"fmt"
 	"io"
-	"slices"
 	"strconv"
 	"strings"
 	"unicode"
@@ -89,11 +88,11 @@ func formatJob(job client.Job) string {
 		}
 		lines = append(lines, line)
 	}
+	if parsed, err := executor.ParseResult(job.Kind, job.GetBestResult()); err == nil {
+		scan.Warnings = parsed.Warnings // the stored result of an earlier release or an external kind may lack some
+	}
 	for _, warning := range scan.Warnings {
 		lines = append(lines, "Warning: "+warning)
-	}
-	if job.Finding == client.FindingNobody && scan.ResolutionM == 0 && !slices.Contains(scan.Warnings, executor.UnknownResolutionText) { // an earlier release or an external kind
-		lines = append(lines, "Note: "+executor.UnknownResolutionText)
 	}
 	if scan.Position != nil {
 		lines = append(lines, "Camera position: "+scan.Position.String())

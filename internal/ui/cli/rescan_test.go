@@ -37,7 +37,7 @@ func TestImageWhoseResultIsInDoubtIsScannedAgain(t *testing.T) {
 	selectSwarm(t, swarm)
 	card := t.TempDir()
 	path := filepath.Join(card, "empty.jpg")
-	require.NoError(t, os.WriteFile(path, sampledata.EmptyImage, 0o600))
+	require.NoError(t, os.WriteFile(path, sampledata.EmptyAerialImage, 0o600))
 	for name, scanImage := range map[string]func() client.Job{
 		"watch": func() client.Job { return watchUntil(t, card, 1, "--kind=person")[0] },
 		"submit": func() (scanned client.Job) {
@@ -48,7 +48,7 @@ func TestImageWhoseResultIsInDoubtIsScannedAgain(t *testing.T) {
 		latest := scanImage()
 		for range 2 {
 			doubtedID, confirmed := latest.ID, make(chan struct{})
-			_, err := swarm.Connect(inprocess.Alpha1).SubmitJob(t.Context(), client.JobRequest{RetryOf: doubtedID, Input: sampledata.EmptyImage, AllowLate: true})
+			_, err := swarm.Connect(inprocess.Alpha1).SubmitJob(t.Context(), client.JobRequest{RetryOf: doubtedID, Input: sampledata.EmptyAerialImage, AllowLate: true})
 			require.ErrorContains(t, err, "expected refused", name)
 			swarm.CallOnLoop(func() {
 				final, err := jobs.Find(doubtedID)

@@ -93,7 +93,7 @@ func TestWatchScansEachFileOnceAcrossRestarts(t *testing.T) {
 func TestTableHasARowForEveryFile(t *testing.T) {
 	startSwarm(t)
 	card := t.TempDir()
-	for name, content := range map[string][]byte{"a.RJPG": sampledata.PersonImage, "b.jpg": sampledata.EmptyImage, "c.jpg": []byte("broken"), "d.txt": nil} {
+	for name, content := range map[string][]byte{"a.RJPG": sampledata.PersonImage, "b.jpg": sampledata.EmptyAerialImage, "c.jpg": []byte("broken"), "d.txt": nil} {
 		require.NoError(t, os.WriteFile(filepath.Join(card, name), content, 0o600))
 	}
 	records, err := csv.NewReader(strings.NewReader(runCommand(t, cli.ExitFailed, "submit", "--allow-late", "--format=csv", card))).ReadAll()

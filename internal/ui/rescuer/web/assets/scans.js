@@ -79,7 +79,7 @@ function createJobCard(committed) {
     createLabel(label, "h3"),
     createNode("p.muted", {}, joinParts(job.name, formatTime(job.submitted_at), job.local && "scanned locally, on the handheld", job.urgent && "urgent", job.late && "late")),
     job.correction && createLabel({ style: "problem", text: CORRECTION_TEXTS[job.correction.state] }),
-    job.finding === "nobody" && !job.result?.resolution_m && !job.result?.warnings?.some((warning) => warning.startsWith("ground resolution: unknown")) &&
+    job.finding && job.result?.verdict === "nobody_found" && !job.result.resolution_m && !job.result?.warnings?.some((warning) => warning.startsWith("ground resolution: unknown")) &&
       createNode("p.muted", {}, "The ground resolution is unknown, so a person may have been too small to detect."),
     job.finding && createWarnings(job.result?.warnings),
     isScanned && job.result ? createScanPictures(job, job.result) : createUnscannedPicture(job, isJobOpen(job) || job.state === "unknown" ? "NO RESULT" : "NOT SCANNED"),
