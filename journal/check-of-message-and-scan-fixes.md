@@ -9,7 +9,7 @@ All trials ran on real processes, on a host with a load of 60 to 160. "Released"
 |---|---|
 | Without the latest group key, a text to all hands hid its sender's later direct messages without a limit. That was a regression of 628 | [Fixed](bugs/bug-unreadable-predecessor.md) |
 | A text to a team of over 128 did the same, also in the released program | Fixed with it |
-| A handheld took jobs of six frames back (633) from released drones. Those corrected 7 of 25 results in one run and 4 of 25 in another, and each of the four gave a second report. With one build there was none | Open. A drone skips the comparison for another drone's build, but does not know a handheld's. Ignoring such corrections would also ignore a person whom a faulty handheld has missed |
+| A handheld took jobs of six frames back (633) from released drones. Those corrected 7 of 25 results in one run and 4 of 25 in another, and each of the four gave a second report. With one build there was none | [Fixed](bugs/bug-634-nobody-without-a-search.md#corrections-from-another-build) |
 
 ## What held
 

@@ -93,4 +93,3 @@ An audit of 843f9177 found these.
 | Test | Seen | Tried |
 |---|---|---|
 | `tak.TestEachAlertOfALostDiskCanBeCancelled` | Once, at a load of 130: a handheld with a replaced disk did not list its four maydays within 30 s | Over 170 further runs passed. A first comparison that fails or is incomplete is repeated only with the next round, after up to 30 s |
-| The field trial `power_cuts` | At a load over 100, jobs end as `executor_crashed`, on 843f9177 too | It is the known issue of [four power losses](bugs/bug-power-losses-use-up-tries.md). CI now runs its other work at the lowest priority |

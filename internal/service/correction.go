@@ -5,10 +5,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
+	"github.com/vuhara/swarmnet/internal/compute/thermal"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 )
@@ -52,6 +54,19 @@ func (j Job) getReportKey() string {
 	return reportKeyPrefix + j.ID.String()
 }
 
+// contradictsLocalScan reports whether a drone's result shows that local, which the handheld has computed, may have missed somebody.
+// The drones of a job that the handheld took back compare bytes, and those differ between builds. Their doubts concern
+// only their own work, and have no result.
+func contradictsLocalScan(remote, local executor.Result) bool {
+	const minIoU = 0.5
+	if len(remote.Detections) == 0 {
+		return local.Verdict == executor.VerdictNobodyFound && remote.Verdict != "" && remote.Verdict != local.Verdict
+	}
+	return len(remote.Detections) > len(local.Detections) || slices.ContainsFunc(remote.Detections, func(found thermal.Detection) bool {
+		return !slices.ContainsFunc(local.Detections, func(known thermal.Detection) bool { return known.Frame == found.Frame && known.GetIoU(found) >= minIoU })
+	})
+}
+
 // handleCorrection stores received in the job's note, reports the people in it, and takes back the job's searched ground.
 // It calls confirm once all of that survives a crash. Otherwise the drone sends the correction again.
 func (r *Reporter) handleCorrection(final job.Status, received job.Correction, confirm func()) {
@@ -60,6 +75,10 @@ func (r *Reporter) handleCorrection(final job.Status, received job.Correction, c
 	var corrected executor.Result
 	if received.Output != nil {
 		corrected, _ = parseResult(final.Kind, received.Output)
+	}
+	if final.IsLocal() && final.State == job.Succeeded && !contradictsLocalScan(corrected, committed) {
+		confirm()
+		return
 	}
 	var isPostponed, isRevised bool
 	var updatedNote *Note

@@ -128,6 +128,29 @@ func TestMissedPersonIsReportedOnceAfterACorrection(t *testing.T) {
 	assert.Len(t, listReports(t, swarm, inprocess.CommandPost), 1)
 }
 
+func TestOnlyAFurtherPersonCorrectsTheHandheldsOwnScan(t *testing.T) {
+	t.Parallel()
+	swarm, jobs := startCorrectedSwarm(t, func(*service.Member) {})
+	final, makeLocal := runScan(t, swarm, newScanRequest()), func(status *job.Status) { status.Placement.Holder = status.ID.Requester.ID }
+	waitForReport(t, swarm, final.ID)
+	result, err := executor.ParseResult(final.Kind, final.Result)
+	require.NoError(t, err)
+	sendShiftedResult := func(shift float64) {
+		result.Detections[0].XMin += shift
+		result.Detections[0].XMax += shift
+		output, err := json.Marshal(result)
+		require.NoError(t, err)
+		jobs.sendCorrection(t, swarm, final.ID, job.Correction{State: job.Corrected, Output: output}, makeLocal)
+	}
+	jobs.sendCorrection(t, swarm, final.ID, job.Correction{State: job.Doubted}, makeLocal)
+	sendShiftedResult(0.1) // as another build may
+	require.Nil(t, waitForJob(t, swarm, final.ID, func(client.Job) bool { return true }).Correction)
+
+	sendShiftedResult(100)
+	waitForJob(t, swarm, final.ID, isCorrectedAndReported)
+	assert.Len(t, listReports(t, swarm, inprocess.CommandPost), 2)
+}
+
 func TestCorrectionWaitsForTheFirstReportAndRemovesNoFinding(t *testing.T) {
 	t.Parallel()
 	swarm, jobs := startCorrectedSwarm(t, func(*service.Member) {})

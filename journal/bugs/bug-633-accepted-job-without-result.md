@@ -24,6 +24,16 @@ Invariant: an accepted job ends with its result or an explicit failure. Neither 
 After a restart, a job whose drones have no result can fail up to one deadline later than before. It shows `overdue` meanwhile. A job whose two drones are both lost for good stays open until
 they are revoked. A job that the handheld takes back may be scanned twice.
 
+## The flags after a step of the clock
+
+A job that was in time read `overdue` and `late` after a forward step and a restart, and a late one read as timely after a backward step. A drone now tells a restarted requester how long it has had each job, by its monotonic clock.
+The job is at least that old, and for a drone of the accepted pair, at most older by its time to acceptance. The requester keeps its wall clock's age if that lies within those bounds.
+
+The drone's remaining time to the deadline would not do, because an `allow_late` job gets a new deadline with each placement. A field in the report would change a format, whereas earlier releases ignore the new packet.
+It costs one datagram for each query of a restarted requester. `TestClockStepAtARestartChangesNoLateFlag` shows it.
+
+No clock has measured the age if both drones have restarted too, or if none ever had the job, so the wall clock stays the only source then. It also is until a drone answers.
+
 ## Tests
 
 `TestAcceptedJobEndsDespiteRevocationsClockStepsAndPartitions` (seeded), `TestClockStepAtARestartFailsNoJobThatIsInTime`, `TestLocalOutcomeNeedsNoRoomAndEndsAWaitingJob`,
@@ -32,7 +42,6 @@ they are revoked. A job that the handheld takes back may be scanned twice.
 
 ## Open
 
-- After a forward step of the clock and a restart, a job that is in time reads `overdue`, and its result `late`. No report of a drone carries the remaining time.
 - A job that was still pending at a restart ends as `unknown` if a drone that may have it stays silent for 60 s.
 - A job that was open at a restart is not taken back without coverage, because its disk may be an older image.
 - The revocations are in the protocol's seeded test, and not yet in `swarmnet simulate`.

@@ -27,6 +27,18 @@ stored results, drones of an earlier release and external kinds.
 That changes a documented answer for every plain PNG, TIFF and JPEG without people, and the changelog has the upgrade step.
 Tests of damage would now pass on any file without a height, so they compare `GetVerdictIgnoringResolution` or use `nobody-from-40m.jpg`. `TestNobodyFoundNeedsAKnownResolution` shows the fix.
 
+## Busy hosts
+
+A busy host [repeats only a fifth of the results](bug-673-processor-time.md). That delays the discovery of a fault, and does not weaken what follows it: the sweep reads tombstones and not repeats, and an excluded drone's waiting results
+are repeated like jobs. `TestEveryWrongResultOfABusyPeriodIsCorrectedOrDoubtedAfterIt` shows that for a fault in one scan of four. It passed without a change.
+A fault that only ever strikes results whose repeats were dropped stays unknown. Finding it needs every scan twice, which a saturated swarm cannot do, or an unbounded store of inputs.
+
+## Corrections from another build
+
+The drones of a job that the handheld took back compared their output with the handheld's, whose build they do not know, and "corrected" it for a different rounding. Released drones do that too, so the handheld has to judge.
+It now ignores a correction of its own scan unless that has a person whom it lacks, or denies its "nobody". It also ignores a doubt, which concerns work that was never used. Ignoring all such corrections would lose a person whom a faulty
+handheld has missed. `TestOnlyAFurtherPersonCorrectsTheHandheldsOwnScan` shows it.
+
 ## Cost
 
 One byte in a tombstone's index record, and one pass over the waiting repeats each second. An exclusion makes the ground of all of that drone's results unsearched, and sends up to 64 corrections a second.

@@ -15,6 +15,12 @@
 
 **Cost.** A job that may run late resumes 3 s later after a restart of its holder, unless its standby has it first. One that does crash its drone fails later.
 
-**Open.** Six trials at once on four busy cores, at the lowest priority, still failed in 4 of 6 runs, with 9 of 432 jobs. Each round then lasts about 15 s, so the drones outlast the delays and the scans do not finish. The fix is thus not shown to help that trial.
+**That was not enough.** Six trials at once on four busy cores, at the lowest priority, still failed in 4 of 6 runs, with 9 of 432 jobs. Each round then lasts about 15 s, so the drones outlast the delays and the scans do not finish. The fix is thus not shown to help that trial.
 
-**Test.** `job.TestJobSurvivesASeriesOfPowerLossesThatOutpaceItsExecution`.
+**The second fix.** The count assumed that a job may have caused the death of its drone. A built-in kind cannot, short of a fault in the kernel: it runs in a child process with 448 MiB, which is also the OOM killer's first choice.
+An input that kills that process is still counted at once. So for a kind that the runner isolates, eight deaths of one drone count as one crash, and the job is not withheld before that.
+Never counting them would let a real fault of the isolation crash drones for ever. An external command can exhaust the computer, and keeps its four tries.
+
+The stored count gains a second number, which is absent from earlier records. No packet has changed.
+
+**Tests.** `job.TestJobSurvivesASeriesOfPowerLossesThatOutpaceItsExecution`, `TestIsolatedJobSurvivesPowerLossesThatEachInterruptItsExecution` and `TestIsolatedJobThatAlwaysCrashesStillEnds`.

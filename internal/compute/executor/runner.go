@@ -73,6 +73,7 @@ type Runner struct {
 var (
 	_ job.VerifiableRunner = (*Runner)(nil)
 	_ job.HostMonitor      = (*Runner)(nil)
+	_ job.Isolator         = (*Runner)(nil)
 )
 
 // NewRunner validates config and returns an idle runner. In ModeNative it first times a scan.
@@ -148,6 +149,12 @@ func (r *Runner) ResumeIdleWork() {
 
 // IsHostBusy implements job.HostMonitor.
 func (r *Runner) IsHostBusy() bool { return r.hostLoad.IsBusy(r.ListScanProcessIDs) }
+
+// IsIsolated implements job.Isolator. An external command can exhaust or restart the computer.
+func (r *Runner) IsIsolated(kind string) bool {
+	_, isBuiltIn := detectors[kind]
+	return isBuiltIn
+}
 
 // IsStalled implements job.StallReporter.
 func (r *Runner) IsStalled() bool {

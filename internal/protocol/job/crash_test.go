@@ -95,6 +95,59 @@ func TestJobSurvivesASeriesOfPowerLossesThatOutpaceItsExecution(t *testing.T) {
 	}
 }
 
+type isolatingRunner struct{ *digestRunner }
+
+func (isolatingRunner) IsIsolated(string) bool { return true }
+
+func newIsolatingSwarm(t *testing.T, droneCount int) *testSwarm {
+	s := newTestSwarm(t, 0)
+	s.wrapRunner = func(runner *digestRunner) Runner { return isolatingRunner{runner} }
+	for index := range droneCount {
+		s.startDrone(s.AddNode(mesh.DroneID(index)))
+	}
+	s.ConnectAll()
+	s.Run(time.Second)
+	return s
+}
+
+func TestIsolatedJobSurvivesPowerLossesThatEachInterruptItsExecution(t *testing.T) {
+	for _, droneCount := range []int{2, 3} {
+		s, request := newIsolatingSwarm(t, droneCount), newImageRequest()
+		request.AllowLate = true
+		id := s.submitJob(request)
+		s.waitUntilAccepted(id)
+		for range 4 * maxCrashCount {
+			require.True(t, s.RunUntil(time.Minute, func() bool { return s.countEvents(audit.Started) > 0 }), s.getStatus(id).Reason)
+			s.Run(30 * time.Millisecond)
+			for index := range droneCount {
+				s.startDrone(s.drones[mesh.DroneID(index)].Restart())
+			}
+		}
+		s.requireSuccess(id)
+	}
+}
+
+func TestIsolatedJobThatAlwaysCrashesStillEnds(t *testing.T) {
+	s, request := newIsolatingSwarm(t, 2), newRequest()
+	request.Kind, request.AllowLate = crashingKind, true
+	s.requireCrashFailure(s.submitJob(request))
+	require.Equal(t, 2, s.countEvents(audit.Started))
+
+	deathCount := 0
+	s.onStart = func(node *harness.Node) {
+		deathCount++
+		s.After(50*time.Millisecond, func() {
+			node.Crash()
+			s.After(100*time.Millisecond, func() { s.startDrone(node.Restart()) })
+		})
+	}
+	request.Kind = digestKind
+	id := s.submitJob(request)
+	s.waitForState(id, 10*time.Minute, State.IsFinal)
+	s.requireCrashFailure(id)
+	require.Less(t, deathCount, (maxCrashCount+1)*deathsPerCrash)
+}
+
 func TestStalledExecutorCostsATakeover(t *testing.T) {
 	s, request := newTestSwarm(t, 3), newRequest()
 	id := s.submitJob(request)

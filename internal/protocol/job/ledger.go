@@ -34,7 +34,7 @@ type openJob struct {
 	record
 	progress
 	published   Status
-	submittedAt time.Duration // an estimate by the wall clock if isRecovered
+	submittedAt time.Duration // an estimate if isRecovered; see boundAge
 	// latestSubmissionAt is not before the true submission, whatever the wall clock says. Only it can fail the job.
 	latestSubmissionAt time.Duration
 	input              []byte // nil after a restart, unless the job allows a late result

@@ -37,6 +37,8 @@ const (
 	typeCorrectionReceipt // requester: the state and the drone of a Correction that it has stored
 	// On a shared channel, a holder that did not take the upload would have to look its requester up.
 	typeRelayedReport // holder to its partner, and that drone to the requester: the job ID, the holder and its report
+	// Earlier releases ignore it, and then go by their wall clock.
+	typeAges // drone, before its reports to a restarted requester: pairs of a job ID and the time for which it has had that job
 )
 
 func (id ID) appendTo(buffer wire.Buffer) wire.Buffer {

@@ -121,3 +121,30 @@ func TestBusyHostSharesItsRepeatsBetweenEmptyAndOtherResults(t *testing.T) {
 	assert.GreaterOrEqual(t, 4*countsByEmptiness[false], countsByEmptiness[true])
 	assert.Positive(t, countsByEmptiness[false])
 }
+
+// The fault strikes one scan in four, so many wrong results precede the exclusion, and the busy hosts drop most of their repeats.
+func TestEveryWrongResultOfABusyPeriodIsCorrectedOrDoubtedAfterIt(t *testing.T) {
+	for seed := range uint64(3) {
+		s, faulty, random := newEmptyResultSwarm(t), mesh.DroneID(1), rand.New(rand.NewPCG(seed, 634))
+		s.setHostsBusy(true)
+		s.saturateDrones(10*time.Second, func() bool { return false })
+		s.corruptScans(faulty, func(Task) bool { return random.IntN(4) == 0 })
+		s.saturateDrones(10*time.Second, func() bool { return len(s.listExcluded()) > 0 })
+		require.Positive(t, s.sumCounter("job_repeats_dropped"))
+		s.Run(2 * recentDuration) // the hosts stay busy
+		require.Equal(t, []mesh.NodeID{faulty}, s.listExcluded(), "seed %d", seed)
+		correctedCount := 0
+		for _, status := range s.observed {
+			if status.State == Succeeded && string(status.Output) != string(rightOutput) {
+				require.Contains(t, s.corrections, status.ID, "seed %d", seed)
+				if s.corrections[status.ID].State == Corrected {
+					correctedCount++
+				}
+			}
+		}
+		require.Positive(t, correctedCount, "seed %d", seed)
+		for _, drone := range s.drones {
+			require.Empty(t, drone.worker.scheduler.verifier.waiting, "seed %d", seed)
+		}
+	}
+}

@@ -252,6 +252,8 @@ func (r *Requester) handleDatagram(origin mesh.Peer, payload []byte) {
 	switch job := r.open.Get(id); {
 	case messageType == typeDenial:
 		r.handleDenial(origin.ID, id, reader)
+	case messageType == typeAges:
+		r.handleAges(origin.ID, id, reader)
 	case messageType == typeCorrection:
 		r.handleCorrection(origin.ID, id, reader)
 	case job == nil:

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 )
 
 // runTerminationTrial applies faults that lose no disk to one accepted job. Only the loss of both drones and of the input may cost its result.
@@ -65,6 +64,7 @@ func TestClockStepAtARestartFailsNoJobThatIsInTime(t *testing.T) {
 	s.startHandheld(restarted)
 	s.Run(30 * time.Second)
 	require.Equal(t, Accepted, s.getStatus(id).State)
+	require.False(t, s.getStatus(id).IsOverdue)
 	for _, drone := range s.drones {
 		drone.runner.isStalled = false
 	}
@@ -89,14 +89,22 @@ func TestLocalOutcomeNeedsNoRoomAndEndsAWaitingJob(t *testing.T) {
 	}
 }
 
-func TestKnownIssueClockStepMarksATimelyResultLate(t *testing.T) {
-	knownissue.Expect(t, "after a restart, only the wall clock tells whether a result is late")
-	s, request := newTestSwarm(t, 2), newRequest()
-	request.Deadline = 10 * time.Minute
-	id := s.submitJob(request)
-	s.waitUntilAccepted(id)
-	restarted := s.handheld.Restart()
-	restarted.Process.SetSkew(time.Hour, 0)
-	s.startHandheld(restarted)
-	require.False(t, s.requireSuccess(id).Late)
+func TestClockStepAtARestartChangesNoLateFlag(t *testing.T) {
+	const deadline = 20 * time.Second
+	for _, allowsLate := range []bool{false, true} {
+		for _, skew := range []time.Duration{-time.Hour, 0, time.Hour} {
+			for _, downtime := range []time.Duration{0, deadline - 2*time.Second, deadline + 2*time.Second} {
+				s, request := newTestSwarm(t, 2), newRequest()
+				request.Deadline, request.AllowLate = deadline, allowsLate
+				id := s.submitJob(request)
+				s.waitUntilAccepted(id)
+				s.handheld.Crash()
+				s.Run(downtime)
+				restarted := s.handheld.Restart()
+				restarted.Process.SetSkew(skew, 0)
+				s.startHandheld(restarted)
+				require.Equal(t, downtime > deadline, s.requireSuccess(id).Late, "allow_late %v, skew %v, downtime %v", allowsLate, skew, downtime)
+			}
+		}
+	}
 }

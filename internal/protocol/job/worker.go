@@ -168,7 +168,7 @@ func (w *Worker) getOrCreateTask(c *custody.Copy) *task {
 	w.setEstimates(t)
 	t.retryAt = now
 	t.scheduleReport(now, idleReportDelay)
-	t.crashCount, t.isRecovered = w.scheduler.crashes.takeCount(t.id), c.IsRecovered()
+	t.crashCounts, t.isRecovered = w.scheduler.crashes.takeCount(t.id), c.IsRecovered()
 	if t.crashCount > 0 {
 		t.retryAt = now + 2*crashRetryDelay // the links of a restarted drone are not up yet
 		t.scheduleReport(now, minQueryTimeout)
@@ -384,17 +384,21 @@ func (w *Worker) handleRequesterMessage(incarnation mesh.Incarnation, messageTyp
 
 // answerQueries answers for the job first and for those in reader. With shouldDeny, one message lists the unknown ones.
 func (w *Worker) answerQueries(incarnation mesh.Incarnation, first ID, reader *wire.Reader, shouldDeny bool) {
+	ids := []ID{first}
+	for count := 1; reader.More() && count < MaxOpenJobs; count++ {
+		if id := readID(reader); reader.Err() == nil && id.Requester.ID == first.Requester.ID {
+			ids = append(ids, id)
+		}
+	}
+	w.sendAges(incarnation, ids)
 	var denial wire.Buffer
-	for id, count := first, 1; reader.Err() == nil; id, count = readID(reader), count+1 {
+	for _, id := range ids {
 		switch {
-		case id.Requester.ID != first.Requester.ID, w.answerQuery(incarnation, id), !shouldDeny:
+		case w.answerQuery(incarnation, id), !shouldDeny:
 		case denial == nil:
 			denial = id.appendTo(wire.Buffer{typeDenial}).Fixed64(uint64(incarnation))
 		default:
 			denial = id.appendTo(denial)
-		}
-		if !reader.More() || count == MaxOpenJobs {
-			break
 		}
 	}
 	if denial != nil {
