@@ -22,7 +22,7 @@ test("without coverage, scans a refused image and a batch on the handheld, and r
   await checkLayout(page, "local-scan");
   assert.deepEqual((await listJobs("h6")).map(({ state, local }) => [state, local]), [["succeeded", true], ["refused", undefined]]);
 
-  await page.setInputFiles("#scan-files", ["a.jpg", "b.jpg", "c.jpg"].map((name) => readImage("nobody.jpg", name)));
+  await page.setInputFiles("#scan-files", ["a.jpg", "b.jpg", "c.jpg"].map((name) => readImage("nobody-from-40m.jpg", name)));
   await expectText(page, "3 nobody");
   await swarm.controlAllDrones("restart");
   await swarm.awaitIncident("kind=survivor");

@@ -137,7 +137,7 @@ test("without coverage, refuses scans, retries each once, and shows who lacks a 
   const [page, other] = [await openRescuerPage(swarm, "h6"), await openRescuerPage(swarm, "h15")];
   await swarm.controlAllDrones("kill");
   await expectText(page, "No drone in range");
-  await page.setInputFiles("#scan-files", ["a.jpg", "b.jpg", "c.jpg"].map((name) => readImage("nobody.jpg", name)));
+  await page.setInputFiles("#scan-files", ["a.jpg", "b.jpg", "c.jpg"].map((name) => readImage("nobody-from-40m.jpg", name)));
   await expectText(page, "3 no result");
   await expectText(page, "no drone is in radio range");
   assert.doesNotMatch(await page.locator("#scan-list").innerText(), /Retry in/);
@@ -157,7 +157,7 @@ test("without coverage, refuses scans, retries each once, and shows who lacks a 
   await page.reload();
   await page.route(/retry_of/, (route) => route.fulfill({ status: 410, json: { status: 410, code: "input_gone", detail: "gone" } }), { times: 1 });
   await pressButton(page.locator(".card", { hasText: "b.jpg" }), "Run it late");
-  for (const [source, expected] of [["person-24px.jpg", "That file is another image"], ["nobody.jpg", "2 in progress"]]) {
+  for (const [source, expected] of [["person-24px.jpg", "That file is another image"], ["nobody-from-40m.jpg", "2 in progress"]]) {
     const [chooser] = await Promise.all([page.waitForEvent("filechooser"), pressButton(page, "Choose the image again")]);
     await chooser.setFiles(readImage(source, "b.jpg"));
     await expectText(page, expected);
