@@ -80,9 +80,7 @@ An audit of 843f9177 found these.
 | The trials `maybe_repeat` and `stale_carrier` | They wait 15 s, which was added after a failure | A repeat without a flag after a fast restore |
 | `TestNewsOnTheFloodLinksReachesEveryDrone` | It accepts 10% of outdated records | Lost directory updates, which are now a known issue |
 | Wi-Fi trials | At most two mass maydays, and 10 s more after an `unknown` job. `go test` runs 7 seeds, and about 1 in 200 fails. Four failing seeds were removed from `simulations.txt` | Slow deletions, and backlogs on Europe's channels |
-| Stream trials | They restore no image with open jobs | A second outcome |
 | The checks of messages | An entry with `WasEarly` is exempt from the duplicate check, and one lost disk explains every later flag | Repeats, and needless flags |
-| The check of P4 | A rollback removes both time limits | Slow outcomes after a restore |
 | The goodput of long deadlines, and the launcher's air tests | They run without hidden senders, and without overhearing | A collapse with hidden senders |
 | [Declared changes](test-changes.md) | A backlog keeps 3% of a radio instead of 5%, and receipts are collected over 12 drones instead of 20 | Slow backlogs |
 | `.ci/run` | It runs 19 of 67 field trials, and the upgrade tests skip without Git history | Regressions in upgrades and stalls |

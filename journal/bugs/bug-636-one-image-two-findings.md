@@ -14,10 +14,20 @@ A photo that a camera wrote in two steps was reported with the digest of its fir
 visibly lacks one. Waiting for the file's close would delay every report of a camera that keeps its files open, and a digest without previews would differ from that of every DJI photo which was reported before the
 upgrade. `TestRadiometricJPEGIsSubmittedOnceWhereverItsWriterStalls` now also requires the whole file.
 
+## A second outcome after a disk image is put back
+
+**No design fixes it.** Take an image while a job is stored but unsent. In history A, the handheld then crashes. In history B, the job runs on the drones X and Y, and the image is put back. If X and Y are out of reach,
+the handheld and every drone that it hears have the same state in both. A must run the job, and B must not. Any drone may be X, so only the denial of every drone tells them apart, and one drone that is switched off would stop
+every waiting job after each restart. A longer timeout only moves the boundary. `swarmnet restore` supplies the missing fact, and then no job runs again.
+
+The safe choice is to run it: an image that is never scanned can hide a person, whereas a second scan gives the same output, and the post joins the reports by `image_digest`.
+`TestUnsentJobRunsWithoutAbsentDronesAndKeepsItsOutputAfterARollback` has both histories, and replaces the known issue's test.
+
+**A part of it was a bug.** The stream trials had stopped restoring images with open jobs. `simulator.TestImageWithOpenJobsIsRestored` does that again, with wiped and hidden drones, and failed in 1 of 240 seeds:
+the distant third holder had got the receipt, kept no tombstone, and then denied the job. Custody told the job's protocol of a removal only if it knew the copy. It now passes that receipt too, which costs the third holder one lazy write.
+400 seeds pass with that.
+
 ## Open
 
 - A pause of over 10 s, or one before appended data that the file does not announce.
 - The upgrade from f8f3d34d in the middle of `submit` of a video, or of a camera's video. It was not attempted. From 843f9177 on, a frame's report has a `source`, by which the post joins it.
-- A job can get a second outcome after a disk image is put back without `swarmnet restore` (`TestKnownIssueLateTombstoneGivesASecondOutcome`). No timeout fixes that. In that test, the handheld and all drones in its
-  reach have the same state as after an ordinary restart with a job that was never sent, and that job must run. Any drone of the mission can have the tombstone, so only the denial of every drone tells the two apart,
-  and one drone that is switched off would then stop every waiting job after each restart. `swarmnet restore` supplies the missing fact.

@@ -199,6 +199,13 @@ type StreamOwner interface {
 	FindReceipt(offered *Item) (receipt []byte, mayExist bool)
 }
 
+// ReceiptOwner is an Owner that stores receipts.
+type ReceiptOwner interface {
+	Owner
+	// StoreReceipt takes the place of HandleRemoved for a distant copy that the owner has never learned of.
+	StoreReceipt(released *Item, receipt []byte)
+}
+
 // SequenceOwner is an Owner whose items have Predecessors.
 type SequenceOwner interface {
 	Owner

@@ -250,5 +250,7 @@ func (s *copyStore) dropCopy(c *Copy, receipt []byte) {
 	s.removeCopy(c, receipt)
 	if _, isStreamOwner := s.owners[c.Protocol].(StreamOwner); !c.isDormant && (isStreamOwner || c.IsComplete() || c.isOnDisk) {
 		s.owners[c.Protocol].HandleRemoved(c, receipt)
+	} else if owner, storesReceipts := s.owners[c.Protocol].(ReceiptOwner); storesReceipts && len(receipt) > 0 {
+		owner.StoreReceipt(&c.Item, receipt)
 	}
 }

@@ -218,3 +218,24 @@ func TestRestoredJobWaitsForItsTombstoneAlthoughStaleDronesAnswer(t *testing.T) 
 		})
 	}
 }
+
+// The handheld and the drones in its reach have the same state in both cases. It must not wait for ever in the first.
+func TestUnsentJobRunsWithoutAbsentDronesAndKeepsItsOutputAfterARollback(t *testing.T) {
+	for _, isRolledBack := range []bool{false, true} {
+		s, request := newTestSwarm(t, 2), newRequest()
+		request.AllowLate = true
+		s.Isolate(mesh.HandheldID(0))
+		id := s.submitJob(request)
+		s.Run(time.Second)
+		disk := s.handheld.Disk.Clone()
+		if isRolledBack {
+			s.ConnectAll()
+			s.requireSuccess(id)
+			s.requireEmptyStores()
+		}
+		s.connectThroughRelays()
+		s.Disconnect(mesh.DroneID(2), mesh.DroneID(1))
+		s.rollBack(disk)
+		s.requireSuccess(id)
+	}
+}

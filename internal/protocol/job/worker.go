@@ -252,6 +252,21 @@ func (w *Worker) HandleRemoved(c *custody.Copy, receipt []byte) {
 	}
 }
 
+// StoreReceipt implements custody.ReceiptOwner. A third holder must not deny a job whose outcome it has seen.
+func (w *Worker) StoreReceipt(released *custody.Item, receipt []byte) {
+	if h, err := decodeHeader(released.Header); err == nil {
+		w.writeTombstone(h.id, receipt, false)
+	}
+}
+
+func (w *Worker) writeTombstone(id ID, receipt []byte, hasContributed bool) {
+	w.tombstones.addTombstone(id, receipt, hasContributed, func(err error) {
+		if err == nil && w.environment.Audit != nil {
+			w.environment.Record(audit.Event{Kind: audit.Tombstoned, Item: id.String()})
+		}
+	})
+}
+
 func (w *Worker) releaseTask(t *task, receipt []byte) {
 	if len(receipt) == 0 {
 		w.scheduler.corrections.recoverResult(t) // its write precedes the deletion of the copy
@@ -273,12 +288,7 @@ func (w *Worker) removeTask(t *task, receipt []byte) {
 	}
 	if len(receipt) > 0 {
 		w.attributeFailure(t, receipt)
-		id := t.copy.ID // the callback must not keep the input in memory
-		w.tombstones.addTombstone(t.id, receipt, hasContributed, func(err error) {
-			if err == nil {
-				w.environment.Record(audit.Event{Kind: audit.Tombstoned, Item: id})
-			}
-		})
+		w.writeTombstone(t.id, receipt, hasContributed)
 	}
 	w.pastTokens.Set(t.id, t.token)
 	w.pastTokens.Trim(maxPastTokens, nil)

@@ -40,6 +40,7 @@ func (c *checker) checkJob(record *history.Job) {
 	c.checkOutcome(record)
 	if !c.SkipTiming {
 		c.checkOutcomeTime(record)
+		c.checkRepeatedOutcomeTimes(record)
 	}
 }
 

@@ -101,17 +101,39 @@ func (c *checker) wasInReachUntil(handheld, drone mesh.NodeID, end history.Micro
 }
 
 // mayHaveAwaitedDrones reports whether the job was open at a restart of its requester, and may have lacked its drones' answer until
-// refusalLimit before its outcome. A drone with a copy was in reach once it had taken a later item of that requester.
+// refusalLimit before its first outcome.
 func (c *checker) mayHaveAwaitedDrones(record *history.Job) bool {
-	outcome, requester := record.GetOutcome(), record.Submitted.Handheld
-	restartedAt := c.timeline.GetRestartTime(requester, record.Submitted.Time, outcome.Time)
+	outcome := record.GetOutcome()
+	restartedAt := c.timeline.GetRestartTime(record.Submitted.Handheld, record.Submitted.Time, outcome.Time)
 	if restartedAt < record.Submitted.Time || len(record.Audit) == 0 && outcome.Status != job.Unknown {
 		return false
 	}
-	return c.timeline.WasRolledBack(requester, record.Submitted.Time, outcome.Time) || !slices.ContainsFunc(record.Audit, func(entry history.AuditRecord) bool {
-		return entry.Kind == audit.Synced && entry.Time < restartedAt && record.GetReleaseTime(entry) >= outcome.Time &&
+	return !c.couldDroneAnswer(record, outcome)
+}
+
+// couldDroneAnswer reports whether a drone that could end the job's recovery was in reach by refusalLimit before outcome. A drone
+// was in reach once it had taken a later job of that requester. A copy ends no recovery if another drone may have announced a tombstone.
+func (c *checker) couldDroneAnswer(record *history.Job, outcome *history.Event) bool {
+	requester := record.Submitted.Handheld
+	restartedAt := c.timeline.GetRestartTime(requester, record.Submitted.Time, outcome.Time)
+	mayAwaitTombstone := c.timeline.WasRolledBack(requester, record.Submitted.Time, outcome.Time) && slices.ContainsFunc(record.Audit, func(entry history.AuditRecord) bool {
+		return (entry.Kind == audit.Tombstoned || entry.HasReceipt) && entry.Time < outcome.Time
+	})
+	return slices.ContainsFunc(record.Audit, func(entry history.AuditRecord) bool {
+		isHeld := entry.Kind == audit.Synced && entry.Time < restartedAt && record.GetReleaseTime(entry) >= outcome.Time
+		return (isHeld && !mayAwaitTombstone || c.isTombstoneKept(entry, restartedAt, outcome.Time)) &&
 			c.timeline.WasDroneRunning(entry.Drone, entry.Time, outcome.Time) && c.hasAcceptedJob(entry.Drone, requester, restartedAt, outcome.Time-refusalLimit)
 	})
+}
+
+// checkRepeatedOutcomeTimes applies the limit of a restart to each outcome that follows a rollback.
+func (c *checker) checkRepeatedOutcomeTimes(record *history.Job) {
+	for _, outcome := range record.Outcomes[1:] {
+		isDue := outcome.Status == job.Refused || !record.Submitted.AllowLate && outcome.Time-record.Submitted.Time > record.GetDeadline()+commitAllowance
+		if isDue && c.couldDroneAnswer(record, &outcome) {
+			c.addViolation(P4, "%s was %s again at %v, over %v after a drone could answer for it", record.ID, outcome.Status, outcome.Time.Duration(), refusalLimit.Duration())
+		}
+	}
 }
 
 // hasAcceptedJob reports whether drone is named in the acceptance of a job that requester submitted from start on, and that came before end.

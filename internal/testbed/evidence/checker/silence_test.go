@@ -31,10 +31,17 @@ func forgetResult(r *run, reachedAt history.Micros) {
 	r.repeatEvent(history.JobFinished, "j0", 361*history.Second).Status = job.Unknown
 }
 
-// finishAfterRestart restarts the requester while the job id is accepted, and gives that job its result 10 s later.
-func finishAfterRestart(r *run, id string) {
+// repeatResultAfterRollback rolls the requester back at 101 s, and gives j0 its result again at repeatedAt.
+func repeatResultAfterRollback(r *run, repeatedAt history.Micros) {
+	r.releaseWithTombstone(holder, history.Second)
+	r.crashHandheld(sender, 100*history.Second+900*millisecond, history.DiskStale)
+	r.repeatEvent(history.JobFinished, "j0", repeatedAt)
+}
+
+// finishAfterRestart restarts the requester with disk while the job id is accepted, and gives that job its result 10 s later.
+func finishAfterRestart(r *run, id, disk string) {
 	acceptedAt := r.getEvent(history.JobAccepted, id).Time
-	r.crashHandheld(sender, acceptedAt+millisecond, history.DiskSame)
+	r.crashHandheld(sender, acceptedAt+millisecond, disk)
 	r.getEvent(history.JobFinished, id).Time = acceptedAt + 10*history.Second
 }
 
@@ -64,8 +71,12 @@ func TestSilenceExcusesOnlyWhatNoDroneCouldAnswer(t *testing.T) {
 		}},
 		"tombstone in reach for the last 10 s":  {"", func(r *run) { forgetResult(r, 351*history.Second) }},
 		"tombstone in reach for the last 30 s":  {"then unknown", func(r *run) { forgetResult(r, 331*history.Second) }},
-		"late result without proof of coverage": {"", func(r *run) { finishAfterRestart(r, "j199") }},
-		"late result from drones in reach":      {"with no outcome at its deadline", func(r *run) { finishAfterRestart(r, "j100") }},
+		"late result without proof of coverage": {"", func(r *run) { finishAfterRestart(r, "j199", history.DiskSame) }},
+		"late result from drones in reach":      {"with no outcome at its deadline", func(r *run) { finishAfterRestart(r, "j100", history.DiskSame) }},
+		"rollback without proof of coverage":    {"", func(r *run) { finishAfterRestart(r, "j199", history.DiskStale) }},
+		"rollback with a copy in reach":         {"with no outcome at its deadline", func(r *run) { finishAfterRestart(r, "j100", history.DiskStale) }},
+		"prompt outcome from a tombstone":       {"", func(r *run) { repeatResultAfterRollback(r, 103*history.Second) }},
+		"slow outcome from a tombstone":         {"after a drone could answer", func(r *run) { repeatResultAfterRollback(r, 110*history.Second) }},
 		"timeout after a rollback without a copy": {"then failed", func(r *run) {
 			r.addRecord(holder, history.Second, audit.Event{Kind: audit.Released, Item: "j0"})
 			r.addRecord(standby, history.Second, audit.Event{Kind: audit.Released, Item: "j0"})
