@@ -51,7 +51,6 @@ Unless a line says otherwise, these come from reading the code of 843f9177, and 
 **From an independent test of the operator's tools**
 
 - A new post's task that arrives by repair before the roster has that post may be stored, and dropped for good by the fold.
-- `enroll handheld H5` is accepted if h5 is revoked, even under another callsign. A reply to `h5` would then reach another person.
 - A video that is uploaded while a backup reads the files is missing from it, although its jobs are in the snapshot.
 - The first backup that the deployment guide asks for precedes the templates, so exports after its restore have the default configuration and no maps.
 - Assigning 500 urgent messages of one sender took 190 s on a loaded host, and got slower with each.

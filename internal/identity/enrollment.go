@@ -127,7 +127,10 @@ func (r *Registry) splitDeviceList(devices []Device) (knownDevices, newDevices [
 // replacement keeps a callsign that spells the ID of the revoked device.
 func (r *Registry) findRequiredID(device Device) (mesh.NodeID, error) {
 	id, err := device.getNamedID()
-	if id == 0 || r.revoked[id] {
+	isReplaced := func(revoked Certificate) bool {
+		return FoldDeviceName(revoked.Callsign) == FoldDeviceName(device.Callsign)
+	}
+	if id == 0 || r.revoked[id] && slices.ContainsFunc(r.ListRevoked(), isReplaced) {
 		return 0, err
 	}
 	if nextID := r.findNextID(device.Role); id < nextID || r.isUsed(id) {

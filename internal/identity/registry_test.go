@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -166,6 +167,17 @@ func TestOnlyReplaceContinuesTheCallsignOfARevokedHandheld(t *testing.T) {
 	replacement, err := registry.Replace(id)
 	require.NoError(t, err)
 	require.Equal(t, "Ana", replacement.Callsign)
+}
+
+func TestNewPersonCannotTakeTheIDOfARevokedHandheldAsACallsign(t *testing.T) {
+	registry := createRegistry(t)
+	id, _, err := registry.Enroll(RoleHandheld, "Bo", "north")
+	require.NoError(t, err)
+	_, err = registry.Replace(id)
+	require.NoError(t, err)
+	_, _, err = registry.Enroll(RoleHandheld, strings.ToUpper(id.String()), "south")
+	require.ErrorContains(t, err, "has the form of a device ID")
+	require.ErrorContains(t, registry.EnrollAll([]Device{{Role: RoleHandheld, Callsign: id.String()}}, func(Device, bool) error { return nil }), "has the form of a device ID")
 }
 
 func TestLatestTeamChangeHoldsInAnyOrderAndPassesToTheReplacement(t *testing.T) {

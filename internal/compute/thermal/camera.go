@@ -20,6 +20,8 @@ type Camera struct {
 	Position
 	// PositionErrorM is an error of Position beyond that of GPS, such as the speed times an error of timing.
 	PositionErrorM float64 `json:"position_error_m,omitempty"`
+	// TimingErrorM is the part of PositionErrorM that comes from an unknown delay. Only the drone that has measured it knows it.
+	TimingErrorM float64 `json:"-"`
 	// Pose is nil if the file has no gimbal angles.
 	Pose *Pose `json:"pose,omitempty"`
 	// OtherPoses holds the directions that the inputs allow besides Pose. A position's uncertainty covers each.

@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/vuhara/swarmnet/internal/compute/thermal"
 )
 
 // Invariant: a frame whose picture may not show the ground at its time is impaired.
@@ -90,11 +92,16 @@ func (d *freezeDetector) addView(next view, means *thumbnail) {
 	case d.means == nil || d.reference.camera.Locate(0, 0) == nil || !d.hasSamePicture(next, means):
 		*d = freezeDetector{reference: next, means: means}
 	// The position of a hovering camera drifts within its uncertainty, and may jump and return.
-	case next.camera.Locate(0, 0) != nil && !hasCameraMoved(d.reference.camera, next.camera, minFrozenShift, d.reference.camera.Locate(0, 0).UncertaintyM):
+	case next.camera.Locate(0, 0) != nil && !hasCameraMoved(d.reference.camera, next.camera, minFrozenShift, measureDrift(d.reference.camera)):
 		d.isFrozen = false
 	case !d.isFrozen && next.camera.Locate(0, 0) != nil:
 		d.isFrozen, d.frozenAt = true, next.offset
 	}
+}
+
+// measureDrift returns how far the view of camera may seem to move while it stands still. A delay shifts a path in time, and moves nothing.
+func measureDrift(camera *thermal.Camera) (driftM float64) {
+	return camera.Locate(0, 0).UncertaintyM - camera.TimingErrorM
 }
 
 // hasSamePicture allows for a new encoding of the picture, and for an overlay that changes. It is false without texture.

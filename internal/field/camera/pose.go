@@ -178,7 +178,7 @@ func (h *PoseHistory) FindCamera(capturedAt time.Time, maxEarlier, maxLater time
 	}
 	// The samples have gaps after a pause of this process.
 	maxShiftM = max(maxShiftM, speedMPS*max(nearest.time.Sub(earliest), latest.Sub(nearest.time)).Seconds())
-	camera.PositionErrorM += maxShiftM
+	camera.PositionErrorM, camera.TimingErrorM = camera.PositionErrorM+maxShiftM, maxShiftM
 	if maxShiftM >= minNotableErrorM && h.Mount.DelayMS == nil {
 		camera.AddReason(reasonUndeclaredDelay)
 	}
