@@ -68,7 +68,6 @@ Unless a line says otherwise, these come from reading the code of 843f9177, and 
 - Recovery seed 13188 [relapses a minute after it has recovered](recovery-search.md), which may be another stable state.
 - No independent test has tried the new flow window, the key broadcast, the failure reports, the later refusal or the yielding repeats. A busy host [checks only a fifth of its scans](bugs/bug-673-processor-time.md).
 - Nobody has timed the revocation of a drone at the peak load, or run the key broadcast beside 843f9177.
-- A rescuer's edit of over 4 KiB to a marker for all hands takes about 20 s without a notice ([the check](check-of-tak-arming-and-quota-fixes.md)).
 
 ## Weak tests
 

@@ -29,9 +29,29 @@ A rescuer's edit of a marker for all hands is a message to all hands. One of ove
 The rule for rewordings changed two tests. The oracle now expects only the scopes that have every text, and forbids the others.
 `TestUnaddressedEditGivesAPrivateTextToNoEarlierReader` required that a new text reach all hands, which was the leak; it now sends the public text again.
 
+## The position travels apart from the text
+
+An edit still missed two kinds of reader: one of whom its author did not know, and one who lacked an earlier text. No rule can give them the text, because its author cannot tell a public rewording from a private one.
+But the position needs no text. A change without addresses that moves the marker is now followed by a `move`: a status event whose header has the position and the outline.
+Its message goes to the known readers that the edit omits, and repairs bring it to every holder of an earlier edit, as they do a deletion. The fold applies it to the edits with a lower clock.
+
+A rescuer's edit of over 4 KiB to a marker for all hands waited for the next repair, 20 s in a test. Its `move` now goes to all hands, and makes each start a comparison after 2 s plus the spread of a start.
+
+| Option | Verdict |
+|---|---|
+| Make the edit itself a status event, with the position in its header | Rejected on paper. It would be no root, so a later deletion would miss its readers, and the sixth release would show an empty marker |
+| Let whoever has both edits pass the position on in a new edit | Rejected on paper. Several would, each under its own name, and a later one would undo a concurrent edit |
+| Send the large edit to each handheld | Rejected on paper. The outbox would keep it for every absent one |
+
+A repetition of the moved marker stays below the move's clock, so that it undoes no text that its handheld lacks.
+
+**Cost.** One event without a body for each move of a marker that is not for all hands. The sixth release stores it and keeps the old position.
+
+**Tests.** `console/marker_move_test.go`. The two former known-issue tests required the new *text*, which is the leak above; they now require the position and forbid the text.
+`TestUnaddressedEditGivesAPrivateText…` again requires that an edit with a new text reaches the earlier reader, with its position and version. The oracle has `checkMovedMarkers`.
+
 ## Open
 
-- Readers who lack one text get no unaddressed edit with a new text, as in the sixth release: `TestKnownIssueRewordedMarkerMissesEarlierReaders`.
 - By the code, a handheld keeps only the highest edit of each audience. If a public text replaces a private one for the same audience, a device that missed this and edits the private one spreads it.
-- An edit misses a reader of whom its author does not know, such as one person who got a private copy. Passing its text on could disclose it.
+- By the code, a `move` that a handheld got under the sixth release applies only after its next check of the indexes, and one revives no marker that is deleted there.
 - A repetition that crosses a correction on its way to a connected device counts as an edit, because the gateway cannot tell it from a deliberate undo.

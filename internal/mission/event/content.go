@@ -76,6 +76,9 @@ func Describe(content message.Content) (e Event, body []byte, isEvent bool) {
 		isEvent = decodeInto(body, e.describeReport)
 	case mediaType == client.ContentTypeMarker, mediaType == ContentTypeRestoredMarker:
 		isEvent = decodeInto(body, e.describeMarker)
+	case mediaType == ContentTypeMove:
+		isEvent = decodeInto(body, e.describeMarker)
+		e.Kind, e.Traits = KindMove, Status|Register
 	case mediaType == client.ContentTypeResponse, mediaType == ContentTypeUpdate:
 		isEvent = decodeInto(body, e.describeResponse) && len(e.Names) > 0 && slices.Contains(Statuses, e.Status)
 	case mediaType == client.ContentTypeCoverage:

@@ -102,7 +102,8 @@ type Decision struct {
 	ActionID        message.ID // of an update
 	// TeamChangeCount is set for an assigned team. A handheld that knows of fewer changes does not give it a private body.
 	TeamChangeCount int
-	// NoticeDigest identifies what the event's message has told the assignee.
+	// NoticeDigest identifies what the event's message has told the assignee. That of a KindMove is its content, and
+	// that of a marker's edit is set if a KindMove follows it.
 	NoticeDigest string
 }
 
@@ -191,6 +192,8 @@ func (e *Event) GetTopic() string {
 		return GetMaydayTopic(e.GetMaydayAddress())
 	case KindPosition:
 		return GetPositionTopic(e.GetMaydayAddress())
+	case KindMove:
+		return fmt.Sprintf("%s/%s", KindMarker, e.Key)
 	case KindSighting, KindWithdrawal:
 		return fmt.Sprintf("job/%s/%s", e.GetAuthor(), e.Key)
 	}

@@ -46,8 +46,8 @@ type MarkerEdit struct {
 	Marker   client.Marker    `json:"marker"` // without the fields above
 }
 
-func (f *folder) newMarkerEdit(edit, latest *event.Record) MarkerEdit {
-	marker := decodeBody[client.Marker](edit)
+func (f *folder) newMarkerEdit(edit, latest, move *event.Record) MarkerEdit {
+	marker := decodeBody[client.Marker](&event.Record{Body: event.GetMovedBody(edit, move)})
 	content := MarkerEdit{ID: edit.ID.String(), Sender: NewSender(f.Roster, &edit.Event), Name: marker.Name, Text: marker.Remarks, Position: getValidPosition(marker.Position)}
 	marker.Name, marker.Remarks, marker.Position, marker.Deleted = "", "", nil, false
 	marker.Version, marker.StaleAt, marker.Outline = int64(latest.Clock), GetValidTime(marker.StaleAt), getValidOutline(marker.Outline)
@@ -65,11 +65,14 @@ func (i *Incident) setEdit(edit MarkerEdit) {
 }
 
 // foldMarker returns the latest of edits. A deleted marker keeps the content of the edit before. A marker stays visible
-// to everybody who got any of its edits, with the content of the latest one that each may read.
+// to everybody who got any of its edits, with the content of the latest one that each may read, and the position of a later event.KindMove.
 // The result is nil if edits has only the headers of deletions.
 func (f *folder) foldMarker(edits []*event.Record) *Incident {
-	edits = omitReplacedEdits(edits)
+	edits, move := event.SplitMoves(omitReplacedEdits(edits))
 	latest := getLast(edits)
+	if move != nil && move.Clock > latest.Clock && !latest.Has(event.End) {
+		latest = move
+	}
 	edits = slices.DeleteFunc(edits, func(edit *event.Record) bool { return edit.Has(event.Status) && edit.Body == nil })
 	if len(edits) == 0 {
 		return nil
@@ -82,7 +85,7 @@ func (f *folder) foldMarker(edits []*event.Record) *Incident {
 	}
 	record := f.newIncident(KindMarker, append([]*event.Record{shown}, slices.Clip(edits)...)...)
 	record.ID, record.Origin, record.Cursor = MarkerPrefix+latest.Key, latest.Origin, latest.Cursor
-	record.setEdit(f.newMarkerEdit(shown, latest))
+	record.setEdit(f.newMarkerEdit(shown, latest, move))
 	if latest.Has(event.End) {
 		record.State, record.EndedAt, record.EndSentAt = StateCancelled, latest.ReceivedAt, getEndTime(latest)
 		record.RemovedBy = &Remover{NewSender(f.Roster, &latest.Event), decodeBody[client.Marker](latest).Operator}
@@ -91,7 +94,7 @@ func (f *folder) foldMarker(edits []*event.Record) *Incident {
 	if record.MaydayReaders != nil {
 		for _, edit := range slices.Backward(edits) {
 			if edit == shown || !edit.Has(event.End) {
-				record.MarkerEdits = append(record.MarkerEdits, f.newMarkerEdit(edit, latest))
+				record.MarkerEdits = append(record.MarkerEdits, f.newMarkerEdit(edit, latest, move))
 				record.setPartReaders(edit.ID.String(), f.listReaders(edit))
 			}
 		}

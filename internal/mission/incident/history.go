@@ -123,9 +123,11 @@ func (l *Log) IsReplacedEdit(ctx context.Context, marker client.Marker) (bool, e
 		return false, err
 	}
 	edits, err := l.handheld.ReadEvents(ctx, ids)
-	slices.SortFunc(edits, func(a, b *event.Record) int { return event.Compare(&b.Event, &a.Event) })
+	slices.SortFunc(edits, func(a, b *event.Record) int { return event.Compare(&a.Event, &b.Event) })
+	edits, move := event.SplitMoves(edits)
+	slices.Reverse(edits)
 	self := l.handheld.GetContact().ID
 	body, _ := json.Marshal(marker) // its coordinates are valid
 	index := slices.IndexFunc(edits, func(edit *event.Record) bool { return edit.GetAuthor() == self })
-	return index > 0 && event.IsSameMarker(edits[index].Body, body) && !event.IsSameMarker(edits[0].Body, body), err
+	return index >= 0 && event.IsSameMarker(edits[index].Body, body) && !event.IsSameMarker(event.GetMovedBody(edits[0], move), body), err
 }

@@ -37,6 +37,8 @@ type Options struct {
 	MinClock uint64
 	// Clock, unless it is zero, is the event's whatever the handheld knows.
 	Clock uint64
+	// Scopes, unless it is nil, replaces those of the request.
+	Scopes []event.Scope
 	// Inherited is the mayday that an event.ContentTypeCancellation ends or that a position locates. Except lists those that a cancellation leaves open.
 	Inherited *event.Event
 	Except    []message.ID
@@ -80,7 +82,9 @@ func (r *Replica) Prepare(request message.Request, options Options) (message.Req
 	}
 	t, contacts := r.beginTransaction(), r.config.GetRoster()
 	e.ID.Sender.ID, e.Team, e.PositionID, e.NoticeDigest = r.self, contacts.GetContact(r.self).Team, options.PositionID, options.NoticeDigest
-	e.Scopes = event.ListRequestScopes(contacts, r.self, request, &e)
+	if e.Scopes = options.Scopes; e.Scopes == nil {
+		e.Scopes = event.ListRequestScopes(contacts, r.self, request, &e)
+	}
 	if e.ActionID = cmp.Or(options.ActionID, e.ActionID); e.IsExtension() {
 		extended := t.getEvent(e.ActionID)
 		options.IsBatch = extended != nil && extended.Has(event.Batch)
@@ -263,7 +267,7 @@ func (r *Replica) signEvent(e event.Event, request message.Request, options Opti
 		return nil, nil, message.NewOversizeError(excessBytes)
 	}
 	r.author.pending.Set(e.ID, record)
-	if !e.IsDecision() && e.Kind != event.KindMarker { // another handheld's clock may have raised that of a marker
+	if !e.IsDecision() && e.Kind != event.KindMarker && e.Kind != event.KindMove { // another handheld's clock may have raised that of a marker
 		r.author.lastClock = record.Clock
 	}
 	for _, stored := range attached {

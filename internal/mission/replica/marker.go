@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"encoding/json"
 	"slices"
 
@@ -12,35 +13,38 @@ import (
 // Invariant: whoever has a marker gets its later edits and its deletion, unless their sender has chosen other addressees.
 // An edit without addresses goes to the scopes of all edits that its author has, apart from those to which it could disclose
 // another edit's text. A deletion without addresses is also a status event, so its header reaches all other readers.
+// They get the position of any other such edit from an event.KindMove.
 
 // markerClockStep is the least distance between the clocks of a change and of the edit that it follows. A repetition adds
 // only 1, so it beats no change that its author has not heard of, even one from a clock that is behind.
 const markerClockStep = 1000
 
-// listMarkerEdits returns the highest edit of each audience, and the pending ones, in ascending order.
-func (r *Replica) listMarkerEdits(t *transaction, topic string) (edits []*event.Record) {
+// listMarkerEdits returns the highest edit of each audience and the pending ones, in ascending order, and the latest move or nil.
+func (r *Replica) listMarkerEdits(t *transaction, topic string) (edits []*event.Record, move *event.Record) {
 	for _, stored := range t.listLinked(topic) {
 		edits = append(edits, stored.Record)
 	}
 	for _, pending := range r.author.pending.All() {
-		if pending.Kind == event.KindMarker && pending.GetTopic() == topic {
+		if pending.GetTopic() == topic {
 			edits = append(edits, pending)
 		}
 	}
 	slices.SortFunc(edits, func(a, b *event.Record) int { return event.Compare(&a.Event, &b.Event) })
-	return edits
+	return event.SplitMoves(edits)
 }
 
 // prepareMarker takes an edit whose Clock exceeds those of its topic.
 func (r *Replica) prepareMarker(t *transaction, e *event.Event, request *message.Request, options Options) {
-	edits := r.listMarkerEdits(t, e.GetTopic())
+	edits, move := r.listMarkerEdits(t, e.GetTopic())
+	isChange := false
 	if len(edits) > 0 && options.Clock == 0 {
-		if latest := edits[len(edits)-1]; !e.Has(event.End) && event.IsSameMarker(latest.Body, request.Body) {
+		if latest := edits[len(edits)-1]; !e.Has(event.End) && event.IsSameMarker(event.GetMovedBody(latest, move), request.Body) {
 			e.Clock = latest.Clock + 1
 		} else {
-			e.Clock = max(e.Clock, latest.Clock+markerClockStep)
+			e.Clock, isChange = max(e.Clock, max(latest.Clock, cmp.Or(move, latest).Clock)+markerClockStep), true
 		}
 	}
+	addField(request, "version", e.Clock)
 	if event.IsUnaddressed(*request) {
 		if e.Has(event.End) {
 			e.Traits |= event.Status
@@ -48,8 +52,10 @@ func (r *Replica) prepareMarker(t *transaction, e *event.Event, request *message
 		ownScopes := slices.Clone(e.Scopes)
 		e.Scopes = event.NormalizeScopes(append(e.Scopes, listInheritedScopes(edits, request.Body)...))
 		r.addRecipients(request, slices.DeleteFunc(slices.Clone(e.Scopes), func(scope event.Scope) bool { return slices.Contains(ownScopes, scope) }))
+		if isChange && needsMove(e, request.Body, edits, move) {
+			e.NoticeDigest = string(event.KindMove)
+		}
 	}
-	addField(request, "version", e.Clock)
 }
 
 // listMarkerTexts returns the name and the remarks of a marker's body. The remarks repeat the lines of a CASEVAC request.

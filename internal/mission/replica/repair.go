@@ -127,6 +127,16 @@ func (r *Replica) listTeamMates(contacts *roster.Roster) []mesh.NodeID {
 	return nil
 }
 
+// drawStartDelay spreads the comparisons that all handhelds begin together. They thus stay within five times the usual rate
+// at a post, and twice on a shared channel.
+func (r *Replica) drawStartDelay() time.Duration {
+	spacing := roundIntervalPerHandheld / 5
+	if r.isOnSharedChannel() {
+		spacing = roundIntervalPerHandheld / 2
+	}
+	return time.Duration(r.config.Environment.Random.Int64N(int64(spacing) * int64(1+len(r.config.GetRoster().Contacts))))
+}
+
 // scheduleRounds runs once in each idleInterval.
 func (r *Replica) scheduleRounds() {
 	p, now, contacts := &r.repair, r.getNow(), r.config.GetRoster()
@@ -139,12 +149,7 @@ func (r *Replica) scheduleRounds() {
 	posts, interval := contacts.ListCommandPosts(), r.getRoundInterval()
 	p.membership = r.getMembership(r.self)
 	if isNewMember := !slices.Equal(previous.Present, p.membership.Present); isNewMember || !hadLink {
-		// The spread keeps a mission that starts together from exceeding five times the usual rate at a post, and twice on a shared channel.
-		spacing := roundIntervalPerHandheld / 5
-		if r.isOnSharedChannel() {
-			spacing = roundIntervalPerHandheld / 2
-		}
-		delay := time.Duration(r.config.Environment.Random.Int64N(int64(spacing) * int64(1+len(contacts.Contacts))))
+		delay := r.drawStartDelay()
 		peers := slices.Clone(posts)
 		if isNewMember {
 			others := r.listTeamMates(contacts)

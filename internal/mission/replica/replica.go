@@ -314,6 +314,8 @@ func (r *Replica) commit(t *transaction) {
 		r.completeCancellation(step, t)
 		r.cancelInheritedMaydays(step, t)
 		r.repeatMaydayPosition(step, t)
+		r.sendMove(step, t)
+		r.fetchOversizedEdit(step)
 	}
 	for _, id := range t.ownIDs {
 		r.author.pending.Delete(id)

@@ -359,7 +359,8 @@ func getPositionLink(id message.ID) string { return "at/" + id.String() }
 
 // concerns takes two events of one topic.
 func concerns(status, root *event.Event) bool {
-	return status.Has(event.Status) && !root.Has(event.Status) && (status.Kind != event.KindCancellation || status.Cancels(root))
+	return status.Has(event.Status) && !root.Has(event.Status) && (status.Kind != event.KindCancellation || status.Cancels(root)) &&
+		(status.Kind != event.KindMove || root.Clock < status.Clock)
 }
 
 // indexRoot upholds two invariants. Whoever may hold root, or was ever assigned to it, may have its status events.

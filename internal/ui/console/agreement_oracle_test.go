@@ -27,6 +27,7 @@ func (h *history) listMarkerAddresses(sender *commandPost, uid string) (addresse
 	require.NoError(h.t, err)
 	edits, err := sender.ReadEvents(h.t.Context(), ids)
 	require.NoError(h.t, err)
+	edits = slices.DeleteFunc(edits, func(edit *event.Record) bool { return edit.Kind != event.KindMarker })
 	for _, edit := range edits {
 		for _, scope := range edit.Scopes {
 			lacksText := func(other *event.Record) bool {
@@ -51,14 +52,20 @@ func (h *history) sendUnaddressedEdit(sender *commandPost, marker client.Marker)
 	connected := h.radio.Swap(nil) // no repair brings a further edit in between
 	defer h.radio.Store(connected)
 	addresses := h.listMarkerAddresses(sender, marker.UID)
+	isMove := !marker.Deleted && slices.ContainsFunc(listAllIncidents(sender, ""), func(record *fold.Incident) bool {
+		return record.ID == fold.MarkerPrefix+marker.UID && record.IsOpen() && record.Position != nil && *record.Position != *marker.Position
+	})
 	h.sendRoot(sender, "", marker, marker.Remarks)
 	sent := getLastItem(h.roots)
+	if isMove {
+		sent.movedTo = marker.Position
+	}
 	sent.addresses = slices.Compact(slices.Sorted(slices.Values(slices.Concat(sent.addresses, addresses, []string{"Ana@" + sender.self.String()}))))
 }
 
-// isReplacedDeletion reports whether a later deletion of the same marker and for the same scopes stands for deletion.
+// isReplacedDeletion reports whether a later deletion or move of the same marker and for the same scopes stands for deletion.
 func (o *oracle) isReplacedDeletion(deletion *event.Record) bool {
-	return deletion.Kind == event.KindMarker && slices.ContainsFunc(slices.Collect(maps.Values(o.surviving)), func(later *event.Record) bool {
+	return deletion.Has(event.Register) && slices.ContainsFunc(slices.Collect(maps.Values(o.surviving)), func(later *event.Record) bool {
 		return later.GetTopic() == deletion.GetTopic() && later.Traits == deletion.Traits && slices.Equal(later.Scopes, deletion.Scopes) && event.Compare(&later.Event, &deletion.Event) > 0
 	})
 }
@@ -73,8 +80,33 @@ func (o *oracle) checkMarkers() {
 					continue
 				}
 				for _, edit := range o.held[p.self] {
-					isServed := edit.Kind == event.KindMarker && edit.Key == deletion.Key && edit.Clock == uint64(record.Marker.Version) && o.isServed(deletion, edit)
-					require.False(o.t, isServed && edit.Clock < deletion.Clock, "%s shows the edit %s, which %s has deleted", p.self, edit.ID, deletion.ID)
+					isServed := edit.Kind == event.KindMarker && edit.Key == deletion.Key && edit.Clock <= uint64(record.Marker.Version) && !edit.Has(event.Status) && o.isServed(deletion, edit)
+					require.False(o.t, isServed && uint64(record.Marker.Version) < deletion.Clock, "%s shows the edit %s, which %s has deleted", p.self, edit.ID, deletion.ID)
+				}
+			}
+		}
+	}
+}
+
+// checkMovedMarkers requires that a handheld shows the position of an edit without addresses, whoever may read its text, if it has
+// only earlier edits, and its author has one of those. The edit must have changed the position for its author.
+func (o *oracle) checkMovedMarkers() {
+	for _, sent := range o.roots {
+		moved := o.held[sent.id.Sender.ID][sent.id]
+		if sent.movedTo == nil || moved == nil {
+			continue
+		}
+		for _, p := range o.listNodes() {
+			isServed, isLatest := false, true
+			for _, edit := range o.held[p.self] {
+				if edit.Kind == event.KindMarker && edit.Key == moved.Key {
+					isServed = isServed || o.held[moved.GetAuthor()][edit.ID] != nil && !edit.Has(event.End) && o.isAnyMember(p.self, o.addresses[edit.ID], false) && o.isAnyMember(moved.GetAuthor(), o.addresses[edit.ID], false)
+					isLatest = isLatest && (edit.ID == moved.ID || edit.Clock < moved.Clock)
+				}
+			}
+			for _, record := range listAllIncidents(p, "") {
+				if isServed && isLatest && record.ID == fold.MarkerPrefix+moved.Key && record.IsOpen() && record.Position != nil && uint64(record.Marker.Version) <= moved.Clock {
+					require.Equal(o.t, sent.movedTo, record.Position, "%s lacks the position of %s", p.self, moved.ID)
 				}
 			}
 		}

@@ -56,6 +56,8 @@ type root struct {
 	hasDefaultAudience bool
 	// knownIDs holds, for a cancellation, the maydays of its person that the handheld showed.
 	knownIDs []string
+	// movedTo is the position of a marker's edit without addresses, if its handheld showed another one.
+	movedTo *client.Position
 }
 
 func (r *root) hasSamePerson(other *root) bool {
@@ -577,7 +579,8 @@ func concerns(status, subject *event.Record) bool {
 	if status.IsDecision() {
 		return slices.Contains(status.Names, subject.ID) || status.PositionID == subject.ID
 	}
-	return status.Has(event.Status) && !subject.Has(event.Status) && status.GetTopic() == subject.GetTopic() && (status.Kind != event.KindCancellation || status.Cancels(&subject.Event))
+	return status.Has(event.Status) && !subject.Has(event.Status) && status.GetTopic() == subject.GetTopic() && (status.Kind != event.KindCancellation || status.Cancels(&subject.Event)) &&
+		(status.Kind != event.KindMove || subject.Clock < status.Clock)
 }
 
 // listAssignees returns everybody whom one of records has assigned to subject, and those whom no later action has replaced.
@@ -689,6 +692,7 @@ func (h *history) check() {
 	o.checkAssignments()
 	o.checkMaydays()
 	o.checkMarkers()
+	o.checkMovedMarkers()
 	o.checkStatusesAgree()
 	o.checkShiftLog()
 	o.checkExports()

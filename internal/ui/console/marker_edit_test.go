@@ -186,6 +186,11 @@ func TestUnaddressedEditGivesAPrivateTextToNoEarlierReader(t *testing.T) {
 				}
 				m.requireTextNotStored(m.nodes[3], "morphine")
 				require.Equal(m.t, "morphine, bandages", m.nodes[0].listIncidents("")[0].Text)
+				m.moveMarker(markerEdit{0, "morphine, splint", ""}, 500)
+				m.deliverAll()
+				m.requireMarker(m.nodes[3], "open", 500)
+				require.Equal(m.t, m.nodes[0].listIncidents("")[0].Marker.Version, m.nodes[3].listIncidents("")[0].Marker.Version)
+				m.requireTextNotStored(m.nodes[3], "morphine")
 				m.sendMarkerEdit(markerEdit{0, "open", ""})
 				m.deliverAll()
 				require.Equal(m.t, m.nodes[0].listIncidents("")[0].Marker.Version, m.nodes[3].listIncidents("")[0].Marker.Version)

@@ -1,0 +1,66 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/mission/event"
+	"github.com/vuhara/swarmnet/internal/protocol/message"
+)
+
+// maxSentMoveBytes is the size of the largest event.Move that goes to other handhelds in a message. Repairs carry a larger one.
+const maxSentMoveBytes = message.MaxAllHandsBodyBytes / 2
+
+// needsMove reports whether an event.KindMove must follow the change e, which has no addresses. edits and move precede it.
+func needsMove(e *event.Event, body []byte, edits []*event.Record, move *event.Record) bool {
+	if slices.Contains(e.Scopes, event.All) {
+		return len(body) > message.MaxAllHandsBodyBytes
+	}
+	geometry := (&event.Record{Body: body}).GetMove()
+	return !e.Has(event.End) && geometry.Position != nil && (move != nil && !geometry.HasSameGeometry(move.GetMove()) || slices.ContainsFunc(edits, func(edit *event.Record) bool {
+		return (move == nil || edit.Clock >= move.Clock) && !geometry.HasSameGeometry(edit.GetMove())
+	}))
+}
+
+// sendMove takes each new event. Its message goes to the known readers that the message of an own edit omits, and repairs bring it to the others.
+func (r *Replica) sendMove(step *input, t *transaction) {
+	edit := step.record
+	if !step.isOwn || edit.Kind != event.KindMarker || edit.NoticeDigest == "" {
+		return
+	}
+	move, scopes := edit.GetMove(), []event.Scope{event.NewPersonScope(r.self, edit.Phone)}
+	if move.IsEditOversized = slices.Contains(edit.Scopes, event.All); move.IsEditOversized {
+		if scopes = edit.Scopes; len(encodeJSON(move)) > maxSentMoveBytes {
+			move.Position, move.Outline = nil, nil
+		}
+	}
+	edits, _ := r.listMarkerEdits(t, edit.GetTopic())
+	for _, earlier := range edits {
+		if earlier.Clock < edit.Clock {
+			scopes = append(scopes, slices.DeleteFunc(slices.Clone(earlier.Scopes), func(scope event.Scope) bool { return slices.Contains(edit.Scopes, scope) })...)
+		}
+	}
+	content := message.Content{ContentType: event.ContentTypeMove, Body: encodeJSON(client.Marker{UID: edit.Key})}
+	request := message.Request{Content: content, Recipients: []mesh.NodeID{r.self}}
+	options := Options{Clock: edit.Clock, Scopes: event.NormalizeScopes(scopes), NoticeDigest: string(encodeJSON(move))}
+	if len(options.NoticeDigest) <= maxSentMoveBytes {
+		r.addRecipients(&request, options.Scopes)
+	}
+	r.config.Send(request, options)
+}
+
+// fetchOversizedEdit takes each new event, and starts the comparison that brings the edit of an event.KindMove.
+func (r *Replica) fetchOversizedEdit(step *input) {
+	move := step.record
+	if move.Kind != event.KindMove || step.isOwn || step.peer != 0 || !move.GetMove().IsEditOversized {
+		return
+	}
+	peer := move.GetAuthor()
+	if posts := r.config.GetRoster().ListCommandPosts(); len(posts) > 0 {
+		peer = posts[r.self.Index()%len(posts)]
+	}
+	const writeTimeout = 2 * time.Second // lets peer receive and write the edit
+	r.schedule(peer, writeTimeout+r.drawStartDelay())
+}

@@ -1,0 +1,118 @@
+package console
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/protocol/message"
+)
+
+// moveMarker sends edit with a position eastM metres east of the origin.
+func (m *mission) moveMarker(edit markerEdit, eastM float64) {
+	m.send(m.nodes[edit.senderIndex], "", client.Marker{UID: "a", Remarks: edit.remarks, Position: getPositionEast(eastM, 0)}, strings.Fields(edit.addresses)...)
+	waitUntilIdle()
+}
+
+func (m *mission) requireMarker(p *commandPost, remarks string, eastM float64) {
+	m.t.Helper()
+	records := p.listIncidents("status=open")
+	require.Len(m.t, records, 1)
+	require.Equal(m.t, []any{remarks, getPositionEast(eastM, 0)}, []any{records[0].Text, records[0].Position})
+}
+
+// deliverMessagesOf gives recipient the messages that sender has addressed to it, without a repair.
+func (m *mission) deliverMessagesOf(sender, recipient *commandPost, skippedCount int) {
+	for _, sent := range sender.listSent()[skippedCount:] {
+		if slices.Contains(sent.Audience, recipient.self) {
+			m.deliver(sent, recipient)
+		}
+	}
+}
+
+func TestMoveReachesAReaderOfWhomItsAuthorDoesNotKnow(t *testing.T) {
+	runMission(t, func(m *mission) {
+		m.moveMarker(markerEdit{1, "first", ""}, 0)
+		m.moveMarker(markerEdit{1, "first", "h3"}, 0)
+		m.deliverAll()
+		m.moveMarker(markerEdit{2, "morphine", ""}, 500)
+		m.deliverAll()
+		m.settle(2 * time.Minute)
+		m.requireMarker(m.nodes[3], "first", 500)
+		m.requireTextNotStored(m.nodes[3], "morphine")
+		m.restart(m.nodes[3])
+		m.requireMarker(m.nodes[3], "first", 500)
+	})
+}
+
+func TestRewordedMarkerMovesAtOnceForItsEarlierReaders(t *testing.T) {
+	runMission(t, func(m *mission) {
+		for _, edit := range []markerEdit{{1, "draft", ""}, {0, "open", allHands}} {
+			m.moveMarker(edit, 0)
+			m.deliverAll()
+		}
+		m.radio.Store(nil)
+		for _, eastM := range []float64{500, 0} {
+			sentCount := len(m.nodes[1].listSent())
+			m.moveMarker(markerEdit{1, "second draft", ""}, eastM)
+			m.deliverMessagesOf(m.nodes[1], m.nodes[3], sentCount)
+			m.requireMarker(m.nodes[3], "open", eastM)
+		}
+		m.requireTextNotStored(m.nodes[3], "draft")
+	})
+}
+
+func TestRepetitionOfAMovedMarkerUndoesNoEdit(t *testing.T) {
+	runMission(t, func(m *mission) {
+		for _, edit := range []markerEdit{{3, "open", allHands}, {0, "morphine", "h1"}} {
+			m.moveMarker(edit, 0)
+			m.deliverAll()
+		}
+		m.moveMarker(markerEdit{1, "morphine 5 mg", ""}, 500)
+		m.deliverAll()
+		isReplaced, err := m.nodes[3].log.IsReplacedEdit(m.t.Context(), client.Marker{UID: "a", Remarks: "open", Position: getPositionEast(0, 0)})
+		require.NoError(m.t, err)
+		require.True(m.t, isReplaced)
+		m.moveMarker(markerEdit{3, "open", ""}, 500)
+		m.deliverAll()
+		m.requireMarker(m.nodes[1], "morphine 5 mg", 500)
+		m.requireMarker(m.nodes[3], "open", 500)
+	})
+}
+
+func TestAddressedOrEarlierEditMovesNoOtherReadersMarker(t *testing.T) {
+	runMission(t, func(m *mission) {
+		m.moveMarker(markerEdit{1, "first", ""}, 0)
+		m.moveMarker(markerEdit{1, "first", ""}, 100)
+		m.moveMarker(markerEdit{1, "copy", "h3"}, 200)
+		m.moveMarker(markerEdit{1, "private", "h2"}, 300)
+		m.deliverAll()
+		m.settle(2 * time.Minute)
+		m.requireMarker(m.nodes[0], "first", 100)
+		m.requireMarker(m.nodes[3], "copy", 200)
+		m.requireTextNotStored(m.nodes[3], `{"position"`)
+	})
+}
+
+func TestOversizedEditForAllHandsIsFetchedBeforeTheNextRound(t *testing.T) {
+	runMission(t, func(m *mission) {
+		m.moveMarker(markerEdit{0, "open", allHands}, 0)
+		m.deliverAll()
+		m.connect(m.listNodes())
+		time.Sleep(5 * time.Second) // ends the comparisons that follow a gap in coverage
+		for index := range 3 {      // at most one of them meets a regular comparison
+			remarks, sentCount, eastM := strings.Repeat("x", message.MaxAllHandsBodyBytes+index), len(m.nodes[1].listSent()), float64(100+index)
+			m.moveMarker(markerEdit{1, remarks, ""}, eastM)
+			for _, index := range []int{0, firstPost, 3} {
+				m.deliverMessagesOf(m.nodes[1], m.nodes[index], sentCount)
+			}
+			require.Equal(m.t, getPositionEast(eastM, 0), m.nodes[3].listIncidents("")[0].Position)
+			time.Sleep(4 * time.Second)
+			m.requireMarker(m.nodes[3], remarks, eastM)
+		}
+	})
+}
