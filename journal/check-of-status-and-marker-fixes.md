@@ -9,7 +9,7 @@ An independent test of the rows 644, 645, 646, 654 and 666, with separate proces
 | A marker went to all hands, and a post sent one rescuer a private edit. That rescuer moved it in TAK, and all hands got the private remarks. The released build gives them to the team and the posts | Fixed; see [644](bugs/bug-644-marker-edits.md) |
 | In process: a rescuer's attestation of a revoked post released the assignee of a finding with two senders | Fixed; see [645](bugs/bug-645-rescuers-and-posts-disagree.md) |
 | The changelog omitted that an export's `position_at` and its filter `status=new` have changed | Added |
-| After 3,000 rescans of a closed batch, the acting post needed about 40 s for its extensions. The other post began after 15 s, and the two held 2,364 and 1,768 messages for one absent rescuer | Open. All 3,000 were closed on the scanning handheld, and a mayday's answer took at most 0.5 s meanwhile |
+| After 3,000 rescans of a closed batch, the acting post needed about 40 s for its extensions. The other post began after 15 s, and the two held 2,364 and 1,768 messages for one absent rescuer | Fixed; see [626](bugs/bug-626-bounded-turns.md). All 3,000 were closed on the scanning handheld, and a mayday's answer took at most 0.5 s meanwhile |
 | A released assignee lists an extension as its latest action, without the instruction, and its briefing gets a new ID | Open. The instruction stays in the earlier action |
 
 ## Attestation

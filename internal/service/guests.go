@@ -27,13 +27,16 @@ const (
 	guestsIndexedKey = "service/guests-indexed"
 	// maxGuestCount bounds the recipients that a team's message gains.
 	maxGuestCount = 10
+	// A correction of the time of day by over maxGuestClockError changes the stored times within guestCheckInterval.
+	maxGuestClockError, guestCheckInterval = time.Minute, time.Second
 )
 
 // guest is a person who has written to a team without being in it, and so must get the team's answers.
 type guest struct {
 	message.Phone
 	ReceivedAt time.Time // of the person's latest message
-	// arrivalTime is ReceivedAt by the monotonic clock, which no correction of the time of day moves. It is nil after a restart.
+	// arrivalTime is ReceivedAt by the monotonic clock, which no correction of the time of day moves. It is nil if the stored time
+	// was in the future or had expired at the start, which may mean that the clock is not yet set.
 	arrivalTime *time.Duration
 }
 
@@ -47,8 +50,9 @@ func (g guest) getAge(clock mesh.Clock) time.Duration {
 // GuestTable records the guests of each team whose messages reach this handheld.
 type GuestTable struct {
 	component
-	byTeam    map[string][]guest
-	isIndexed bool // see guestsIndexedKey
+	byTeam           map[string][]guest
+	isIndexed        bool // see guestsIndexedKey
+	isCheckScheduled bool // see scheduleClockCheck
 }
 
 // isFromGuest reports whether delivery is an outsider's chat message to a team.
@@ -65,6 +69,7 @@ func (t *GuestTable) recordDelivery(delivery message.Delivery) {
 	team, added, clock := identity.FoldCallsign(delivery.Channel), guest{Phone: getAuthor(delivery), ReceivedAt: delivery.ReceivedAt}, t.member.Environment.Clock
 	added.arrivalTime = new(clock.Now() - max(0, added.getAge(clock))) // a start repeats earlier deliveries
 	t.byTeam[team] = appendGuests([]guest{added}, t.byTeam[team]...)
+	t.scheduleClockCheck()
 	t.handheld.derived.writeRecord(delivery.Cursor, func() ([]store.Operation, error) { return []store.Operation{t.encodeGuests(team)}, nil })
 }
 
@@ -85,7 +90,44 @@ func (t *GuestTable) recoverGuests() {
 		if cmp.Or(err, json.Unmarshal(record.Value, &guests)) != nil {
 			t.isIndexed = false // the inbox has them
 		}
+		for index, stored := range guests {
+			if age := stored.getAge(t.member.Environment.Clock); age >= 0 && age < channelSenderWindow {
+				guests[index].arrivalTime = new(t.member.Environment.Clock.Now() - age)
+			}
+		}
 		t.byTeam[strings.TrimPrefix(record.Key, guestPrefix)] = guests
+		t.scheduleClockCheck()
+	}
+}
+
+// scheduleClockCheck keeps the stored times in step with the time of day while a guest has not expired. The next start has no other clock.
+func (t *GuestTable) scheduleClockCheck() {
+	if t.isCheckScheduled {
+		return
+	}
+	t.isCheckScheduled = true
+	t.service.config.Loop.After(guestCheckInterval, func() {
+		t.isCheckScheduled = false
+		for _, team := range slices.Sorted(maps.Keys(t.byTeam)) {
+			t.correctTimes(team)
+		}
+	})
+}
+
+func (t *GuestTable) correctTimes(team string) {
+	clock, isChanged := t.member.Environment.Clock, false
+	for index, known := range t.byTeam[team] {
+		age := known.getAge(clock)
+		if known.arrivalTime != nil && age < channelSenderWindow {
+			t.scheduleClockCheck()
+		}
+		if receivedAt := clock.WallTime().Add(-age); known.arrivalTime != nil && receivedAt.Sub(known.ReceivedAt).Abs() > maxGuestClockError {
+			t.byTeam[team][index].ReceivedAt, isChanged = receivedAt, true
+		}
+	}
+	if isChanged {
+		_, lastCursor := t.member.Messages.GetInboxRange()
+		t.handheld.derived.writeRecord(lastCursor+1, func() ([]store.Operation, error) { return []store.Operation{t.encodeGuests(team)}, nil })
 	}
 }
 

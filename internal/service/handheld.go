@@ -65,6 +65,11 @@ type Status struct {
 	Unreadable       mesh.Counters
 }
 
+// GetMissionFingerprint returns Status.Mission. It may be called outside the loop.
+func (s *Service) GetMissionFingerprint() string {
+	return s.config.Keyring.GetRoster().GetFingerprint()
+}
+
 func newHandheld(service *Service, member Member) *Handheld {
 	h := &Handheld{service: service, member: member}
 	base := component{h, service, &h.member}
@@ -143,7 +148,7 @@ func (u User) getStatus() Status {
 	h := u.Handheld
 	status := Status{
 		Contact:          u.GetContact(),
-		Mission:          h.service.config.Keyring.GetRoster().GetFingerprint(),
+		Mission:          h.service.GetMissionFingerprint(),
 		Faults:           maps.Clone(h.member.Environment.Faults),
 		ScanCoreCount:    h.service.config.LocalScanners.getCoreCount(),
 		Limitations:      h.member.Environment.Limitations,

@@ -24,4 +24,7 @@ instead of 34 to 42 s, and 0.9 s at the returning post. The last cycle cost a re
 
 **Tests.** `long_history_test.go` in `ui/console`, `TestRevokedRecipientsOfManyMessagesToAllHandsCostOneNoticeEach` and `TestWaitingItemsShareOneSearchForADistantDrone`. They count work and measure no time.
 
+**Two posts sent the same closures.** A standby post sent each extension 15 s after its finding, while the acting post needed 40 s for 3,000. It now waits until none of that post's has arrived for 15 s, and at most 5 minutes.
+`TestStandbyPostWaitsWhileTheActingPostExtendsItsActions` shows it with five; the run with 3,000 was not repeated.
+
 **Open.** An event still costs time in proportion to its own person's history, in the replica and in the fold.

@@ -24,9 +24,15 @@ It also let a replaced edit of a marker add readers, so the stored incident diff
 The oracle of `TestRandomHistoriesConverge` no longer exempts markers and findings from its search for private words.
 `api.TestRandomHistoriesShowNoPrivateWordToOthers` searches eleven listings and each sent message with every person's token, through a reused callsign, a team move, a lost disk and both kinds of revocation.
 
+## An outdated post cannot be fixed
+
+A post assigns a team while it, the team and a member are cut off from the device that publishes a move. In one history that member was moved, and in the other not. All three have the same state and get the same packets in both.
+The member must get the text in the second, so it gets it in the first. Encrypting for the team, or letting members fetch the text, changes nothing, because the same state holds the key and makes the request.
+Only a wait for the authority would differ, and that would stop every assignment in a partition. So the text goes out, and each device uses what it knows:
+a member that has heard of the move discards it (`TestFormerMemberDiscardsThePrivateTextOfAnOutdatedPost`), and a post that knows of fewer moves than the assigning one sends none.
+
 ## Open
 
-- A post that has not heard of a move still sends an assigned team's private text to the former member. It cannot know better, and waiting for a newer roster would delay every assignment.
 - The readers of one mayday or sighting of an incident see the position that another one gives it.
 - There are two deciding functions: `fold.listReaders` for events, and `Inbox.ListAddressees` for messages.
 - The search with tokens has no assignments or replacements, and omits the console's exports, pictures, event streams and TAK.

@@ -21,10 +21,26 @@ A repeated pairing returns the same token while the handheld runs, because a del
 `field.TestOwnerTokenOpensNoOtherHandheldOfTheMission`,
 `api.TestRepeatedPairingAndRevocationChangeNothing`, and "sends nothing that was queued in another mission" of `unsent.test.js`.
 
+## A page that stays open
+
+With one configured token in two missions, a page repeated an unsent message before its next status request. Asking for the status before each attempt would leave a gap between the two requests.
+Each request other than a GET now names the page's mission in the header `Swarmnet-Mission`, and the handheld refuses another with 412. The page treats that as no answer, until its next status reloads it and deletes the message.
+Tests: `api.TestRequestForAnotherMissionIsRefused`, and "sends nothing from a page that stays open…" of `unsent.test.js`.
+
+## `same_person` cannot be right in every history
+
+Person A holds a callsign and sends a mayday. The disk is lost.
+
+1. A is paired with `same_person` on a blank disk, and sends a mayday from another position.
+2. B is paired under that callsign, without coverage, and that disk is lost too. B is paired with `same_person` on a blank disk, and sends the same mayday.
+
+Every surviving disk, request and packet is the same in both. A's incident must move in the first history and must not in the second. A secret on the phone would not decide either, because `same_person` also serves a new phone.
+Continuing nobody would be wrong after every single lost disk: the assignee would go to the old position, and the sender could not cancel. Continuing the only known holder is wrong only after two lost disks and a reused callsign, so that rule stays.
+The proof does not cover a pairing of B that a post has but the handheld still lacks. Waiting for a post there would make the first history wrong for as long as none is in reach.
+
 ## Open
 
 - A namesake whom an earlier release has enrolled still counts as the replacement.
 - Values that the sixth release has saved name no mission, so the first page of this release takes them for its own.
-- A page that stays open across two missions with one configured token can repeat an unsent message before its next status request.
 - A new person who is paired on a blank disk or a replacement reads the former holder's messages until the pairing event arrives, and a mayday can show the other's `last_known` until then.
   The five random histories with that position, and the four unexplained ones, were not traced.

@@ -45,7 +45,7 @@ A rescuer's edit of over 4 KiB to a marker for all hands waited for the next rep
 
 A repetition of the moved marker stays below the move's clock, so that it undoes no text that its handheld lacks.
 
-**Cost.** One event without a body for each move of a marker that is not for all hands. The sixth release stores it and keeps the old position.
+**Cost.** One event without a body for each move of a marker that is not for all hands. The sixth release stores it and keeps the old position. The frozen layout gains the line of this kind.
 
 **Tests.** `console/marker_move_test.go`. The two former known-issue tests required the new *text*, which is the leak above; they now require the position and forbid the text.
 `TestUnaddressedEditGivesAPrivateText…` again requires that an edit with a new text reaches the earlier reader, with its position and version. The oracle has `checkMovedMarkers`.

@@ -9,6 +9,10 @@ A guest's age is monotonic within a run.
 
 **Tests.** `api.TestOnlyMemberOfATeamReachesItsGuestsAndOtherAddressees` and `TestClockCorrectionKeepsAGuest`.
 
-## Open
+## A correction and a restart
 
-After a restart only the stored time of day remains, so a guest from before both a correction of over 12 hours and a restart is dropped.
+After a restart only the stored time of day remained, so a correction of over 12 hours still dropped the guest. Now a start converts each unexpired time to the monotonic clock, and a check each second rewrites the stored times after a correction.
+`api.TestGuestOutlastsAClockCorrectionAndARestartInEitherOrder` replaces the known-issue test. It waits for that write before the second restart.
+
+A correction while the handheld is off, or in the last second of its run, leaves the same disk and the same clock as being off for that long, so no rule tells them apart.
+Counting only the time in operation would send a team's texts to outsiders of days ago. The guest expires instead, and the page lists the guests before a message is sent.

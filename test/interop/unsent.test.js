@@ -125,6 +125,20 @@ test("sends nothing that was queued in another mission", async () => {
   assert.deepEqual((await listSent("h19")).map(({ text }) => text), ["of this mission"]);
 });
 
+test("sends nothing from a page that stays open while its handheld joins another mission", async () => {
+  const page = await openRescuerPage(swarm, "h19");
+  // The page reads the status of an earlier mission, and its other requests reach the present one.
+  await page.route(/\/v1\/handhelds\/h19$/, async (route) => route.fulfill({ json: { ...(await swarm.request("/v1/handhelds/h19")), mission: "0123456789abcdef" } }));
+  await page.reload();
+  await pressButton(page, /^Chat/);
+  await pressButton(page, /^h18/);
+  const answered = page.waitForResponse((response) => response.request().method() === "POST" && response.url().endsWith("/messages"));
+  await sendChat(page, "from the open page");
+  assert.equal((await answered).status(), 412);
+  await page.close();
+  assert.ok((await listSent("h19")).every(({ text }) => text !== "from the open page"));
+});
+
 test("sends an urgent photo whose conversation is left while it is encoded", async () => {
   const page = await openConversation("h5", /^h6/);
   await page.evaluate(() => {

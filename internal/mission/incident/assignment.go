@@ -77,7 +77,7 @@ func (l *Log) followAssignments(ctx context.Context) (err error) {
 	startedAt := time.Now()
 	for _, id := range slices.Sorted(maps.Keys(l.assignments)) {
 		current := l.assignments[id]
-		mayAct := l.status.CatchUp.MayActOn(getLast(event.ParseIDs(current.record.GetDecidingAction().MessageID)))
+		mayAct := l.status.CatchUp.MayActOn(getDecidingID(current.record))
 		if mayAct && l.CheckCurrent(id) == nil && !self.IsRevoked && !l.shouldYield(startedAt) && (current.roster != contacts || !current.dueAt.IsZero() && !time.Now().Before(current.dueAt)) {
 			sendErr := errors.Join(l.reportUnpairedAssignee(ctx, contacts, current.record), l.updateAssignee(ctx, contacts, current))
 			if err = errors.Join(err, sendErr); sendErr == nil {

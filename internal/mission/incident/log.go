@@ -121,7 +121,7 @@ type Log struct {
 
 	// The remaining fields belong to the goroutine of Run.
 	viewpoint    fold.Viewpoint
-	foldedScopes []event.Scope  // the Membership.Past with which refoldTeamDependents last ran
+	foldedScopes []event.Scope  // the Membership.Past of the last refoldTeamDependents, or nil after a refold with another
 	copiedRoster *roster.Roster // with which copyOwnMaydays last succeeded
 	shownCursor  uint64         // at least the highest fold.Incident.Cursor that a query can have returned
 	writeErr     error
@@ -140,7 +140,7 @@ func New(handheld Handheld, logger *slog.Logger) *Log {
 		handheld: handheld, logger: logger, changes: changeQueue{hasStoredChanges: true},
 		wakeups: make(chan struct{}, 1), refreshRequests: make(chan chan error), unreadableIDs: make(chan []string, 1), loaded: make(chan struct{}), changed: make(chan struct{}),
 		ground: groundMap{shown: &coverage.Map{}, withdrawnJobs: jobSet{}, redrawRequests: make(chan struct{}, 1), redrawn: make(chan struct{}, 1)},
-		index:  newIndex(), unwritten: map[string]store.Operation{}, tracker: newPositionTracker(), assignments: assignmentTable{}, extensions: extensionTable{},
+		index:  newIndex(), unwritten: map[string]store.Operation{}, tracker: newPositionTracker(), assignments: assignmentTable{}, extensions: newExtensionTable(),
 		tasks:          taskTable{steps: map[string][]fold.TaskStep{}},
 		failed:         failedChanges{records: map[message.ID]*event.Record{}, provisional: map[string]*fold.Incident{}},
 		maydayOutlines: map[message.ID]fold.MaydayOutline{},
@@ -229,7 +229,7 @@ func (l *Log) followChanges(ctx context.Context) {
 			maintenance = time.After(retryDelay)
 		case len(l.unwritten) > 0 || l.tasks.isFollowUpDue || l.tasks.isRepeatDue:
 			maintenance = time.After(writeDelay)
-		case len(l.tracker.records)+len(l.assignments)+len(l.extensions) > 0 || l.tasks.hasUnfinishedTasks || l.revokedAssignees != nil || l.isEvicting():
+		case len(l.tracker.records)+len(l.assignments)+len(l.extensions.byID) > 0 || l.tasks.hasUnfinishedTasks || l.revokedAssignees != nil || l.isEvicting():
 			maintenance = time.After(trackingInterval)
 		}
 	}

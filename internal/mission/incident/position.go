@@ -71,7 +71,7 @@ func (l *Log) watchIncident(record *fold.Incident, isChanged bool) {
 func (l *Log) unwatchIncident(id string) {
 	delete(l.tracker.records, id)
 	delete(l.assignments, id)
-	delete(l.extensions, id)
+	delete(l.extensions.byID, id)
 }
 
 // listReportedPositions returns the newest position report of each address. It omits a source that fails.

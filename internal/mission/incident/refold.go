@@ -54,7 +54,9 @@ func (l *Log) resolvePhone(root *event.Record, phone string) string {
 }
 
 func (l *Log) beginRefold(ctx context.Context) *refold {
-	l.refreshViewpoint()
+	if l.refreshViewpoint(); !slices.Equal(l.foldedScopes, l.viewpoint.Membership.Past) { // a later move may restore those scopes, but not the readers
+		l.foldedScopes = nil
+	}
 	return &refold{
 		Log: l, ctx: ctx, isRequested: map[message.ID]bool{}, events: map[message.ID]*event.Record{}, isResolved: map[string]bool{},
 		previous: map[string]*fold.Incident{}, cells: map[string][]cellEntry{},
@@ -87,8 +89,7 @@ func (l *Log) finishChange(change replica.Change) {
 // refoldTeamDependents runs after the start and after each move to another team, which may change the readers of stored roots.
 func (l *Log) refoldTeamDependents(ctx context.Context) error {
 	r := l.beginRefold(ctx)
-	scopes := r.viewpoint.Membership.Past
-	if l.foldedScopes != nil && slices.Equal(l.foldedScopes, scopes) {
+	if l.foldedScopes != nil {
 		return nil
 	}
 	l.writeChanges(ctx)
@@ -100,7 +101,7 @@ func (l *Log) refoldTeamDependents(ctx context.Context) error {
 		err = r.run()
 	}
 	if err == nil && l.writeErr == nil {
-		l.foldedScopes = append([]event.Scope{}, scopes...)
+		l.foldedScopes = append([]event.Scope{}, r.viewpoint.Membership.Past...)
 	}
 	return err
 }

@@ -30,9 +30,9 @@ func (r *Replica) sendMove(step *input, t *transaction) {
 	if !step.isOwn || edit.Kind != event.KindMarker || edit.NoticeDigest == "" {
 		return
 	}
-	move, scopes := edit.GetMove(), []event.Scope{event.NewPersonScope(r.self, edit.Phone)}
+	move, scopes := edit.GetMove(), []event.Scope(nil) // of the recipients
 	if move.IsEditOversized = slices.Contains(edit.Scopes, event.All); move.IsEditOversized {
-		if scopes = edit.Scopes; len(encodeJSON(move)) > maxSentMoveBytes {
+		if scopes = slices.Clone(edit.Scopes); len(encodeJSON(move)) > maxSentMoveBytes {
 			move.Position, move.Outline = nil, nil
 		}
 	}
@@ -44,9 +44,9 @@ func (r *Replica) sendMove(step *input, t *transaction) {
 	}
 	content := message.Content{ContentType: event.ContentTypeMove, Body: encodeJSON(client.Marker{UID: edit.Key})}
 	request := message.Request{Content: content, Recipients: []mesh.NodeID{r.self}}
-	options := Options{Clock: edit.Clock, Scopes: event.NormalizeScopes(scopes), NoticeDigest: string(encodeJSON(move))}
+	options := Options{Clock: edit.Clock, Scopes: event.NormalizeScopes(slices.Concat(scopes, edit.Scopes)), NoticeDigest: string(encodeJSON(move))}
 	if len(options.NoticeDigest) <= maxSentMoveBytes {
-		r.addRecipients(&request, options.Scopes)
+		r.addRecipients(&request, event.NormalizeScopes(scopes))
 	}
 	r.config.Send(request, options)
 }

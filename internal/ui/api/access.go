@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"crypto/subtle"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -27,6 +28,9 @@ const (
 // handheld thus leave half of the connections to the owner. Further requests are served while there is room.
 const maxPhoneReservationCount = httpserver.MaxConnectionCount / 2 / presence.MaxPhoneCount
 
+// missionHeader is optional, and holds the field mission of the status that the client has read.
+const missionHeader = "Swarmnet-Mission"
+
 // phoneKey is the context key of the phoneSession of a request that has a phone's token.
 type phoneKey struct{}
 
@@ -40,6 +44,7 @@ func (s *Server) requireAccess(required access, handler http.Handler) http.Handl
 	if required == accessPublic {
 		return handler
 	}
+	handler = s.requireMission(handler)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		token := getBearerToken(request)
 		if isSameToken(token, s.config.Token) {
@@ -55,6 +60,18 @@ func (s *Server) requireAccess(required access, handler http.Handler) http.Handl
 		default:
 			s.servePhone(phoneSession{user, session}, handler, writer, request)
 		}
+	})
+}
+
+// requireMission refuses a request whose missionHeader names another mission. A configured token can be valid in several.
+func (s *Server) requireMission(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if expected := request.Header.Get(missionHeader); expected != "" && expected != s.config.Service.GetMissionFingerprint() {
+			httpserver.WriteProblem(writer, http.StatusPreconditionFailed, "other_mission",
+				fmt.Sprintf("the header %s is %.40q, but this handheld is in the mission %s", missionHeader, expected, s.config.Service.GetMissionFingerprint()))
+			return
+		}
+		handler.ServeHTTP(writer, request)
 	})
 }
 

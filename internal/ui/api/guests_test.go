@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"fmt"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -51,4 +52,29 @@ func TestClockCorrectionKeepsAGuest(t *testing.T) {
 	deliverContent(t, f.Connect(inprocess.Bravo1), "team:Alpha", client.Content{Text: "May I go in?"})
 	isCorrected.Store(true)
 	require.Len(t, decodeResponse[client.Roster](t, f.sendRequest("GET", own+"/guests?team=alpha", ""), http.StatusOK).Contacts, 1)
+}
+
+func TestGuestOutlastsAClockCorrectionAndARestartInEitherOrder(t *testing.T) {
+	var isCorrected atomic.Bool
+	f := newFixture(t, inprocess.Options{Adapt: func(member *service.Member) {
+		environment := *member.Environment
+		environment.Clock = correctedClock{environment.Clock, &isCorrected}
+		member.Environment = &environment
+	}})
+	listGuests := func() []client.Contact {
+		return decodeResponse[client.Roster](t, f.sendRequest("GET", own+"/guests?team=alpha", ""), http.StatusOK).Contacts
+	}
+	readStored := func() string {
+		records, _ := f.Service.GetHandhelds()[0].Records.ReadRecords(t.Context(), []string{"service/guests/alpha"}) // the result is compared
+		return fmt.Sprint(records)
+	}
+	deliverContent(t, f.Connect(inprocess.Bravo1), "team:Alpha", client.Content{Text: "May I go in?"})
+	f.Restart()
+	require.Len(t, listGuests(), 1)
+	stored := readStored()
+	isCorrected.Store(true)
+	require.Len(t, listGuests(), 1, "after a restart and the correction")
+	require.Eventually(t, func() bool { return readStored() != stored }, time.Minute, 20*time.Millisecond)
+	f.Restart()
+	require.Len(t, listGuests(), 1, "after the correction and a restart")
 }

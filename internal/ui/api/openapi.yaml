@@ -863,7 +863,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
 components:
   securitySchemes:
-    token: {type: http, scheme: bearer}
+    token: {type: http, scheme: bearer, description: "A request with the header Swarmnet-Mission gets 412 unless that is the status's mission."}
   parameters:
     handheld: {name: handheld, in: path, required: true, schema: {type: string}, description: 'A callsign, an ID such as h3, or "default" for the first handheld of the process.'}
     id: {name: id, in: path, required: true, schema: {type: string}}
@@ -929,7 +929,7 @@ components:
           enum: [invalid_request, unauthorized, cross_site_request, not_found, method_not_allowed, too_large, unsupported_media_type, host_not_allowed,
             unknown_recipient, idempotency_key_conflict, too_many_uploads, too_many_jobs, overloaded, outbox_full, internal_error, unavailable, store_full, store_unreadable, ffmpeg_missing, ffmpeg_unisolated,
             forbidden, https_required, handheld_revoked, recipient_revoked, input_gone, input_mismatch, conflict, attachment_unavailable, incident_changed, maydays_unknown, local_scan_unavailable,
-            request_timeout, job_sends_no_report, map_unreadable]
+            request_timeout, job_sends_no_report, map_unreadable, other_mission]
     Position:
       type: object
       required: [latitude, longitude]

@@ -36,7 +36,8 @@ func (m *mission) deliverMessagesOf(sender, recipient *commandPost, skippedCount
 
 func TestMoveReachesAReaderOfWhomItsAuthorDoesNotKnow(t *testing.T) {
 	runMission(t, func(m *mission) {
-		m.moveMarker(markerEdit{1, "first", ""}, 0)
+		m.moveMarker(markerEdit{2, "first", ""}, 0) // the move replaces this edit
+		m.deliverAll()
 		m.moveMarker(markerEdit{1, "first", "h3"}, 0)
 		m.deliverAll()
 		m.moveMarker(markerEdit{2, "morphine", ""}, 500)

@@ -10,6 +10,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/mission/event"
 	"github.com/vuhara/swarmnet/internal/mission/fold"
 	"github.com/vuhara/swarmnet/internal/mission/incident"
+	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 )
 
@@ -183,5 +184,24 @@ func TestReplacedEditOfAMarkerAddsNoReader(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, records, 2)
 		require.Equal(t, []string{""}, fold.Fold(fold.NewViewpoint(p.GetRoster(), p.self), records)[0].Readers)
+	})
+}
+
+func TestReadersFollowAMoveAndItsReversalOnAFullDisk(t *testing.T) {
+	runMission(t, func(m *mission) {
+		p := m.nodes[3]
+		m.moveRescuer(3, "east")
+		id := m.send(m.nodes[1], "", client.Mayday{Text: privateText}, client.AddressCommandPost, "Ben@h3")
+		m.deliverAll()
+		m.assignWithText(id, "team:east", "")
+		m.moveRescuer(3, "south")
+		require.Empty(t, listAllIncidents(p, "Ana"))
+		p.applyChange(func() { p.writeErr = store.ErrFull })
+		m.send(m.nodes[1], "", "urgent", "Ben@h3") // its write fails
+		m.deliverAll()
+		m.moveRescuer(3, "east")
+		require.Len(t, listAllIncidents(p, "Ana"), 1)
+		m.moveRescuer(3, "south")
+		require.Empty(t, listAllIncidents(p, "Ana"))
 	})
 }

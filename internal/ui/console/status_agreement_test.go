@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -308,4 +309,38 @@ func TestRescuerCannotAttestThatASharedFindingIsNoPerson(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestStandbyPostWaitsWhileTheActingPostExtendsItsActions(t *testing.T) {
+	runMission(t, func(m *mission) {
+		const findingCount = 5
+		post, standby := m.nodes[0], m.nodes[firstPost]
+		sendFindings := func(sender *commandPost) {
+			for index := range findingCount {
+				report := newFinding(fmt.Sprint("job", index), "flight", 0, 0.5)
+				report.ImageDigest, *report.Position = report.JobID, *getPositionEast(float64(1000*index), 5)
+				m.send(sender, "", report)
+			}
+		}
+		sendFindings(m.nodes[1])
+		m.deliverAll()
+		_, err := post.log.CloseBatch(m.t.Context(), incident.BatchClosure{Batch: "h1/flight"})
+		require.NoError(m.t, err)
+		m.deliverAll()
+		sendFindings(m.nodes[3])
+		for _, sent := range m.nodes[3].listSent() {
+			m.deliver(sent, post)
+			m.deliver(sent, standby)
+		}
+		time.Sleep(5 * time.Second)
+		extensions := post.listSent()[1:]
+		require.Len(m.t, extensions, findingCount)
+		for _, sent := range extensions[:findingCount-1] { // the acting post has a backlog, and fails before its end
+			m.deliver(sent, standby)
+			time.Sleep(10 * time.Second)
+		}
+		require.Empty(m.t, standby.listSent())
+		time.Sleep(10 * time.Second)
+		require.Len(m.t, standby.listSent(), 1)
+	})
 }

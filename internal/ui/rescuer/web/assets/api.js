@@ -6,8 +6,8 @@ import { askConfirmation, showNotice } from "./dialog.js";
 export const TOKEN_KEY = "swarmnet.token";
 const REQUEST_TIMEOUT_MS = 60_000;
 const RETRY_DELAY_MS = 1000;
-// After "unauthorized", the request succeeds once the phone is paired again.
-const TRANSIENT_CODES = ["unavailable", "store_unreadable", "request_timeout", "too_many_uploads", "too_many_jobs", "overloaded", "unauthorized"];
+// After "unauthorized", the request succeeds once the phone is paired again. After "other_mission", the next status reloads the page, which deletes the request.
+const TRANSIENT_CODES = ["unavailable", "store_unreadable", "request_timeout", "too_many_uploads", "too_many_jobs", "overloaded", "unauthorized", "other_mission"];
 // The timeout of a repeated request doubles this often, and then starts again.
 const MAX_TIMEOUT_DOUBLINGS = 2;
 // The API's own text is for programmers.
@@ -16,6 +16,13 @@ const UNAUTHORIZED_TEXT = "This phone is not paired with the handheld. Ask its o
 // A page keeps the token with which it has started, so that it never mixes the data of two people.
 let pageToken = localStorage.getItem(TOKEN_KEY) ?? "";
 let hasStarted = false;
+/** @type {Record<string, string>} the headers of each request other than a GET */
+const missionHeaders = {};
+
+/** Makes a handheld that has joined another mission refuse this page's changes. @param {string | undefined} mission */
+export function setMission(mission) {
+  if (mission) missionHeaders["Swarmnet-Mission"] = mission;
+}
 
 /** A token that no header can carry, such as one cut off with an ellipsis, must still be refused as a token. @param {string} token */
 const formatAuthorization = (token) => `Bearer ${token.replace(/[^!-~]/g, "?")}`;
@@ -92,7 +99,8 @@ export const MAYDAY_POOL = { credentials: "omit" };
 export async function requestBlob(path, { timeoutMS = REQUEST_TIMEOUT_MS, controller = new AbortController(), ...options } = {}) {
   const timer = setTimeout(() => controller.abort(), timeoutMS);
   try {
-    const response = await fetch(path, { ...options, signal: controller.signal, headers: { Authorization: formatAuthorization(getToken()), ...options.headers } });
+    const headers = { Authorization: formatAuthorization(getToken()), ...((options.method ?? "GET") !== "GET" && missionHeaders), ...options.headers };
+    const response = await fetch(path, { ...options, signal: controller.signal, headers });
     if (response.ok) return await response.blob();
     throw new Problem(await response.json().catch(() => ({ status: response.status, detail: `HTTP status ${response.status}` })));
   } catch (error) {
@@ -178,6 +186,7 @@ export function uploadForm(path, key, form, signal, onProgress) {
     request.responseType = "json";
     request.setRequestHeader("Authorization", formatAuthorization(getToken()));
     request.setRequestHeader("Idempotency-Key", key);
+    Object.entries(missionHeaders).forEach(([name, value]) => request.setRequestHeader(name, value));
     request.upload.onprogress = ({ loaded, total }) => onProgress(total ? loaded / total : 0);
     request.onloadend = () => {
       if (!request.response) reject(new Error("no answer"));

@@ -1,6 +1,6 @@
 // The connection to the handheld: its status, roster, outbox and positions.
 
-import { formatQuery, getToken, isTokenRefused, requestJSON, setToken } from "./api.js";
+import { formatQuery, getToken, isTokenRefused, requestJSON, setMission, setToken } from "./api.js";
 import { createNode, getDialog, getInput, render } from "./dom.js";
 import { Poller, onChange, state } from "./state.js";
 import { selectMission } from "./storage.js";
@@ -98,6 +98,7 @@ export async function connectHandheld(name) {
       const { address, mission = result.mission } = state.status;
       if (address && (address !== result.address || mission !== result.mission)) return location.reload(); // another handheld or mission has taken over this URL
       if (!address) selectMission(result.mission);
+      setMission(result.mission);
       resolve((state.status = result));
     }).start();
   });
