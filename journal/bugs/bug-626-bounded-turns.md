@@ -27,4 +27,6 @@ instead of 34 to 42 s, and 0.9 s at the returning post. The last cycle cost a re
 **Two posts sent the same closures.** A standby post sent each extension 15 s after its finding, while the acting post needed 40 s for 3,000. It now waits until none of that post's has arrived for 15 s, and at most 5 minutes.
 `TestStandbyPostWaitsWhileTheActingPostExtendsItsActions` shows it with five; the run with 3,000 was not repeated.
 
-**Open.** An event still costs time in proportion to its own person's history, in the replica and in the fold.
+**Open.** An event still costs time in proportion to its own person's history, in the replica and in the fold. `BenchmarkMaydayAfterCancelledOnes` measures a mayday after 1,000 cancelled ones.
+A quarter of its time went into encoding unchanged incidents to compare them. A direct comparison lowered it from 169, 69 and 60 ms to 90, 50 and 53 ms, in alternating runs on a host with a load of 120.
+The rest is spread over reading and folding the whole topic. Removing it needs topics that end with a cancellation, while a late mayday, a lost disk or a damaged record can still change an ended incident. That was not attempted.

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -221,11 +222,11 @@ func listRootIDs(record *fold.Incident) []string {
 	return slices.Concat(record.MessageIDs, record.RootIDs)
 }
 
-// isSameIncident ignores the revision.
+// isSameIncident ignores the revision. A decoded incident can differ from an equal one in empty lists and time zones.
 func isSameIncident(previous, current *fold.Incident) bool {
 	compared := *current
 	compared.Revision = previous.Revision
-	return bytes.Equal(encodeIncident(previous), encodeIncident(&compared))
+	return reflect.DeepEqual(previous, &compared) || bytes.Equal(encodeIncident(previous), encodeIncident(&compared))
 }
 
 // listChanges returns the current incidents that differ from the stored ones, and the stored ones that no longer exist.

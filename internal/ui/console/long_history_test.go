@@ -76,3 +76,18 @@ func BenchmarkCancelledMaydays(b *testing.B) {
 		p.awaitWritten()
 	}
 }
+
+// BenchmarkMaydayAfterCancelledOnes measures one further mayday at a post that has cycleCount cancelled ones of that person.
+func BenchmarkMaydayAfterCancelledOnes(b *testing.B) {
+	for _, cycleCount := range []int{1, 100, 1000} {
+		b.Run(fmt.Sprint(cycleCount), func(b *testing.B) {
+			p := newHandheld(b, 0, newRoster())
+			p.receiveCycles(cycleCount)
+			p.awaitWritten()
+			for b.Loop() {
+				p.receiveMessage(1, client.ContentTypeMayday, client.Mayday{})
+				require.NoError(b, p.log.Refresh(b.Context()))
+			}
+		})
+	}
+}
