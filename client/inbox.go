@@ -55,12 +55,14 @@ type Delivery struct {
 	ReceivedAt time.Time `json:"received_at"`
 	// IsRepeat marks the early copy of a mayday that waits behind its sender's other messages. The original follows in its turn.
 	IsRepeat bool `json:"repeat,omitempty"`
+	// IsSuperseded marks a repeat that follows a later mayday or cancellation of its sender, so it is not the sender's latest.
+	IsSuperseded bool `json:"superseded,omitempty"`
 	// Flag is set if the message cannot be put in its sender's order. It must be shown all the same.
 	Flag DeliveryFlag `json:"flag,omitempty"`
 	// WasEarly marks a message that has now taken its place in order. An earlier entry with the same ID has FlagEarly.
 	WasEarly bool `json:"was_early,omitempty"`
-	// MayBeRepeat marks a message that is older than the handheld's disk, and that an earlier disk may have had if there was one.
-	// Unlike one with FlagMaybeRepeat, it is in the ordered list.
+	// MayBeRepeat marks a message that may be older than the handheld's disk, and that an earlier disk may have had if there was one.
+	// Unlike FlagMaybeRepeat, it keeps no message out of the ordered list.
 	MayBeRepeat bool `json:"maybe_repeat,omitempty"`
 	// ResendOf is set if a handheld that this one has replaced, or the members before this one, were sent the message first.
 	// It is the ID of that message, and SentAt is its time, so later messages of its sender may have been listed.

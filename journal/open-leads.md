@@ -34,7 +34,6 @@ Unless a line says otherwise, these come from reading the code of 843f9177, and 
 
 - After a post's replacement, a handheld that knows only the revocation omits the new post from a mayday to all hands and from a report. If the sender is lost, only the log's repair brings them.
 - The background check does not restore `0.watermark`. After its removal, a truncated log may raise no fault.
-- Drones offer all-hands entries by the sender's time of day, so a step back within a large backlog should give `early` flags.
 - One `action-in-answer` violation after damage to a post's data file was not examined.
 - Not run: key changes on emulated Wi-Fi, ferries on real processes or without GPS, and clock steps or team moves under load.
 
@@ -75,10 +74,8 @@ An audit of 843f9177 found these.
 
 | Test | Weakness | What it may hide |
 |---|---|---|
-| The trials `maybe_repeat` and `stale_carrier` | They wait 15 s, which was added after a failure | A repeat without a flag after a fast restore |
 | `TestNewsOnTheFloodLinksReachesEveryDrone` | It accepts 10% of outdated records | Lost directory updates, which are now a known issue |
 | Wi-Fi trials | At most two mass maydays, and 10 s more after an `unknown` job. `go test` runs 7 seeds, and about 1 in 200 fails. Four failing seeds were removed from `simulations.txt` | Slow deletions, and backlogs on Europe's channels |
-| The checks of messages | An entry with `WasEarly` is exempt from the duplicate check, and one lost disk explains every later flag | Repeats, and needless flags |
 | The goodput of long deadlines, and the launcher's air tests | They run without hidden senders, and without overhearing | A collapse with hidden senders |
 | [Declared changes](test-changes.md) | A backlog keeps 3% of a radio instead of 5%, and receipts are collected over 12 drones instead of 20 | Slow backlogs |
 | `.ci/run` | It runs 19 of 67 field trials, and the upgrade tests skip without Git history | Regressions in upgrades and stalls |

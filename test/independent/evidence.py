@@ -6,7 +6,7 @@ import math
 SECOND = 1_000_000
 NEVER = math.inf
 
-Delivery = collections.namedtuple("Delivery", "time recipient message_id sender digest flag was_early")
+Delivery = collections.namedtuple("Delivery", "time recipient message_id sender digest flag was_early maybe_repeat", defaults=[False])
 CopyChange = collections.namedtuple("CopyChange", "time drone is_synced")
 Outage = collections.namedtuple("Outage", "start end disk")
 
@@ -88,7 +88,8 @@ class Evidence:
         if kind == "message_delivered" and "repeat_of" in event:
             self.repeats.append(Delivery(event["time_us"], event["handheld"], event["repeat_of"], event["sender"], event["digest"], None, False))
         elif kind == "message_delivered":
-            self.deliveries.append(Delivery(event["time_us"], event["handheld"], event["message"], event["sender"], event["digest"], event.get("flag"), event.get("was_early", False)))
+            labels = (event.get("flag"), event.get("was_early", False), event.get("maybe_repeat", False))
+            self.deliveries.append(Delivery(event["time_us"], event["handheld"], event["message"], event["sender"], event["digest"], *labels))
         elif kind == "message_submitted":
             self._add_item(self.messages, Message(event, len(self.messages)))
         elif kind == "job_submitted":

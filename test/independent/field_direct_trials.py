@@ -4,7 +4,7 @@ import time
 
 import field_random_trials
 from field_client import Exchange, get_original_id
-from field_loss_trials import BLOCKED_S, RESTORE_DURATION_S, destroy_nodes, link_all, wait_for_entries
+from field_loss_trials import BLOCKED_S, destroy_nodes, link_all, wait_for_entries
 from field_swarm import wait_until
 from field_trial import DISCOVERY_S, Trial
 from field_trials import MAYDAY_LIMIT_S, require_message_state, require_success
@@ -101,7 +101,6 @@ def run_stale_carrier(trial: Trial) -> None:
     wait_for_entries(trial, "h2", maydays[::2])
     wait_for_entries(trial, "h3", maydays[1:])
     require_message_state(trial, "setup", client.wait_for_message(maydays[1], "delivered", 20), "delivered")
-    time.sleep(RESTORE_DURATION_S)
     swarm.set_links(MESH)
     trial.replace_disk("h3", None)
     for drone in swarm.drones:

@@ -12,7 +12,6 @@ from images import generate_float_image
 
 THIRD_COPY_LIMIT_S = 20
 BLOCKED_S = 30  # of coverage, after which a message is `early`
-RESTORE_DURATION_S = 15  # the drones take a sender that has just left for reachable
 ISLANDS = "d0-d1 d2-d3"
 
 
@@ -139,12 +138,15 @@ def run_maybe_repeat(trial: Trial) -> None:
     require_message_state(trial, "setup", client.wait_for_message(messages[-1], "delivered", 20), "delivered")
     swarm.set_links(ISLANDS)
     trial.replace_disk("h1", backup)
-    time.sleep(RESTORE_DURATION_S)
     swarm.set_links(ISLANDS + " h1-d0 h1-d1")
     swarm.start_node("h1")
-    require_flags(trial, wait_for_entries(trial, "h1", messages), "maybe_repeat", "maybe_repeat", "maybe_repeat")
+    entries = wait_for_entries(trial, "h1", messages)
+    require_flags(trial, entries, None, None, None)  # no drone in reach has a receipt, so they may be first deliveries
+    trial.require("P3-flag", all(entry.get("maybe_repeat") for entry in entries), "a message arrived again without the label maybe_repeat")
     swarm.set_links(None)
-    require_flags(trial, wait_for_entries(trial, "h1", [client.send_message("h0", "h1")]), None)
+    entries = wait_for_entries(trial, "h1", [client.send_message("h0", "h1")])
+    require_flags(trial, entries, None)
+    trial.require("P3-flag", not entries[0].get("maybe_repeat"), "a message that was sent after the restore has the label maybe_repeat")
 
 
 def run_all_hands(trial: Trial) -> None:

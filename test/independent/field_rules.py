@@ -222,11 +222,19 @@ def check_repeats(evidence: Evidence, recipient: str, entries: list[InboxEntry],
     evidence.require("P3-order", order == sorted(order), "%s received repeats out of order", recipient)
 
 
-def has_flag_cause(faults: Faults, sender: str, recipient: str, entry: InboxEntry, is_due: bool) -> bool:
-    """A message that is not due may have reached a drone although its predecessor was lost with its sender."""
-    has_lost_inbox = entry.generation or get_handheld(recipient) in faults.rolled_back | faults.damaged
+def has_flag_cause(faults: Faults, sender: str, recipient: str, entry: InboxEntry, message: SentMessage, is_due: bool) -> bool:
+    """A message that is not due may have reached a drone although its predecessor was lost with its sender.
+
+    A lost disk of the recipient explains `late` and `maybe_repeat` only for a message that was sent before the loss.
+    """
+    is_damaged = get_handheld(recipient) in faults.rolled_back | faults.damaged
+    has_lost_inbox, precedes_loss = entry.generation or is_damaged, entry.generation > faults.count_disk_losses(recipient, message.sent_s) or is_damaged
     has_lost_outbox = faults.count_disk_losses(sender, entry.read_s) or get_handheld(sender) in faults.rolled_back | faults.damaged
-    causes = {"maybe_repeat": has_lost_inbox, "late": has_lost_inbox or has_lost_outbox, "early": has_lost_inbox or sender in faults.blocked_senders or not is_due}
+    causes = {
+        "maybe_repeat": precedes_loss or has_lost_inbox and has_lost_outbox,
+        "late": precedes_loss or has_lost_outbox,
+        "early": has_lost_inbox or sender in faults.blocked_senders or not is_due,
+    }
     return causes.get(entry.body["flag"], False)
 
 
@@ -244,7 +252,7 @@ def check_stream(evidence: Evidence, faults: Faults, sender: str, recipient: str
         follows_early_entry = previous and previous.body.get("flag") == "early" and body.get("was_early")
         evidence.require("P3-no-duplicate", not previous or previous.generation < entry.generation or follows_early_entry, "%s received %s twice", recipient, body["id"])
         if body.get("flag"):
-            evidence.require("P3-flag", has_flag_cause(faults, sender, recipient, entry, messages[index] in due), "%s received %s as %s without a cause", recipient, body["id"], body["flag"])
+            evidence.require("P3-flag", has_flag_cause(faults, sender, recipient, entry, messages[index], messages[index] in due), "%s received %s as %s without a cause", recipient, body["id"], body["flag"])
             continue
         evidence.require("P3-flag", not body.get("was_early") or follows_early_entry or recipient in faults.damaged, "%s has no early entry of %s", recipient, body["id"])
         disks = (messages[index].generation, entry.generation)

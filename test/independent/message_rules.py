@@ -17,8 +17,9 @@ def check_messages(evidence):
 def check_inboxes(evidence):
     """Requires unchanged content, each message once per recipient disk, and first deliveries in send order.
 
-    The order of first deliveries holds across a loss of the recipient's disk. It starts anew when the
-    sender loses its disk. An entry with a flag is outside that order, and an early one may get a second entry, which is in it.
+    The order holds on each disk of the recipient, and for first deliveries without the label `maybe_repeat` also across the loss
+    of a disk. It starts anew when the sender loses its disk.
+    An entry with a flag is outside that order, and an early one may get a second entry, which is in it.
     """
     latest_by_stream, previous_deliveries, ordered = {}, {}, set()
     for delivery in evidence.deliveries:
@@ -35,12 +36,21 @@ def check_inboxes(evidence):
         if delivery.flag or delivery.was_early:
             has_cause = has_flag_cause(evidence, message, delivery) if delivery.flag else follows_early_entry or evidence.count_disk_losses(recipient, message.submitted_at, delivery.time)
             evidence.require("P3-flag", has_cause, "%s has no cause for its flag", delivery)
-        if not delivery.flag and (not previous or follows_early_entry) and (message.id, recipient) not in ordered:
+        if delivery.flag or previous and not (has_lost_disk or follows_early_entry):
+            continue
+        stream = (message.origin, recipient, evidence.count_disk_losses(message.origin, end=message.submitted_at))
+        latest = advance_stream(latest_by_stream, (*stream, evidence.count_disk_losses(recipient, end=delivery.time)), message)
+        if (not previous or follows_early_entry) and (message.id, recipient) not in ordered:
             ordered.add((message.id, recipient))
-            stream = (message.origin, recipient, evidence.count_disk_losses(message.origin, end=message.submitted_at))
-            latest = latest_by_stream.get(stream, message)
-            evidence.require("P3-order", latest.send_index <= message.send_index, "%s received %s after %s", recipient, message.id, latest.id)
-            latest_by_stream[stream] = message if latest.send_index <= message.send_index else latest
+            latest_of_all_disks = advance_stream(latest_by_stream, stream, message)
+            latest = latest if delivery.maybe_repeat or latest is not message else latest_of_all_disks
+        evidence.require("P3-order", latest is message, "%s received %s after %s", recipient, message.id, latest.id)
+
+
+def advance_stream(latest_by_stream: dict[tuple, Message], stream: tuple, message: Message) -> Message:
+    """Returns the latest message of stream, including message."""
+    latest_by_stream[stream] = max(message, latest_by_stream.get(stream, message), key=lambda candidate: candidate.send_index)
+    return latest_by_stream[stream]
 
 
 def list_earlier_messages(evidence: Evidence, message: Message, recipient: str) -> list[Message]:
@@ -51,12 +61,22 @@ def has_flag_cause(evidence: Evidence, message: Message, delivery: Delivery) -> 
     """A flag without its documented cause would hide a duplicate or a wrong order."""
     recipient, time = delivery.recipient, delivery.time
     has_lost_inbox = evidence.count_disk_losses(recipient, end=time)
-    if delivery.flag == "maybe_repeat":  # a holder that has restarted does not know the message's age
-        return has_lost_inbox and any(message.submitted_at - SECOND < outage.end <= time for outages in evidence.outages.values() for outage in outages)
+    if delivery.flag == "maybe_repeat":
+        return has_lost_inbox and (message.get_delivery_time(recipient) < time or may_be_overtaken(evidence, message, delivery))
     if delivery.flag == "late":
-        return has_lost_inbox or evidence.count_disk_losses(message.origin, end=time)
-    missing = [other for other in list_earlier_messages(evidence, message, recipient) if other.listed_times.get(recipient, NEVER) >= time]
-    return delivery.flag == "early" and (has_lost_inbox or missing and time - missing[0].submitted_at >= MIN_BLOCKED_TIME)
+        return (has_lost_inbox or evidence.count_disk_losses(message.origin, end=time)) and may_be_overtaken(evidence, message, delivery)
+    earlier = list_earlier_messages(evidence, message, recipient)
+    missing = [other for other in earlier if other.listed_times.get(recipient, NEVER) >= time]
+    if earlier and not missing and evidence.count_disk_losses(recipient, earlier[-1].listed_times[recipient], time):  # only a lost disk has listed the predecessor
+        missing = earlier
+    return delivery.flag == "early" and missing and time - missing[0].submitted_at >= MIN_BLOCKED_TIME
+
+
+def may_be_overtaken(evidence: Evidence, message: Message, delivery: Delivery) -> bool:
+    """Tells whether the recipient has had a later message of the sender, or one from another disk of the sender, whose order it cannot always tell."""
+    generation = evidence.count_disk_losses(message.origin, end=message.submitted_at)
+    received = (other for other in evidence.messages.values() if other.origin == message.origin and other.get_delivery_time(delivery.recipient) <= delivery.time)
+    return any(other.send_index > message.send_index or evidence.count_disk_losses(other.origin, end=other.submitted_at) != generation for other in received)
 
 
 def is_possibly_unsaved(evidence, message):

@@ -1,6 +1,7 @@
 package assembly
 
 import (
+	"encoding/json"
 	"time"
 
 	"github.com/vuhara/swarmnet/client"
@@ -60,6 +61,7 @@ func NewHandheld(config Config) (*Handheld, error) {
 	n.Messages, err = message.NewEndpoint(message.EndpointConfig{
 		Environment: environment, Network: n.Router, Keyring: config.Keyring, Store: config.Store, Tuning: config.Tuning.Message,
 		PriorityContentType: client.ContentTypeSurvivor, MayLackGroupKey: n.bulletins.MayDronesLackSealingKey,
+		FindOriginal: findOriginalMayday,
 	})
 	return n, err
 }
@@ -76,4 +78,14 @@ func (n *Handheld) Tick() {
 		n.Telemetry.Tick()
 	}
 	n.EndTick()
+}
+
+// findOriginalMayday implements message.EndpointConfig.FindOriginal.
+func findOriginalMayday(body []byte) (message.ID, bool) {
+	var mayday client.Mayday
+	if json.Unmarshal(body, &mayday) != nil {
+		return message.ID{}, false
+	}
+	original, err := message.ParseID(mayday.RepeatOf)
+	return original, err == nil
 }

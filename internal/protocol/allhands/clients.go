@@ -118,9 +118,7 @@ func (l *Log) offerPage(c *client) {
 				}
 			}
 		}
-		slices.SortFunc(c.remaining, func(a, b *entry) int {
-			return cmp.Or(cmp.Compare(a.getRank(), b.getRank()), cmp.Compare(a.ID.Sequence, b.ID.Sequence))
-		})
+		sortOffers(c.remaining)
 	}
 	page := c.remaining[:countPageEntries(c.remaining)]
 	l.sendOffers(handheld, page)

@@ -1,6 +1,7 @@
 package allhands
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -20,6 +21,27 @@ type offerWindow struct {
 	offered    []*entry      // of this pass, without a receipt
 	expiresAt  time.Duration // pageTimeout after the start of the pass, the latest receipt or the repetition
 	isRepeated bool          // since the latest receipt
+}
+
+// sortOffers orders entries by priority and then by age. No entry counts as older than an earlier one of its sender, whose clock may
+// have been set back: the client can take them only in their order.
+func sortOffers(entries []*entry) {
+	type offer struct {
+		*entry
+		sentAtMs int64
+	}
+	slices.SortStableFunc(entries, func(a, b *entry) int { return cmp.Compare(a.ID.Sequence, b.ID.Sequence) })
+	offers, latestTimesMs := make([]offer, len(entries)), map[mesh.Peer]int64{}
+	for index, e := range entries {
+		sentAtMs := max(e.SentAt.UnixMilli(), latestTimesMs[e.ID.Sender], latestTimesMs[e.Predecessor.Sender])
+		offers[index], latestTimesMs[e.ID.Sender] = offer{e, sentAtMs}, sentAtMs
+	}
+	slices.SortFunc(offers, func(a, b offer) int {
+		return cmp.Or(cmp.Compare(a.Priority, b.Priority), cmp.Compare(a.sentAtMs, b.sentAtMs), cmp.Compare(a.ID.Sequence, b.ID.Sequence))
+	})
+	for index := range offers {
+		entries[index] = offers[index].entry
+	}
 }
 
 // countPageEntries returns how many of entries form a page.

@@ -12,6 +12,8 @@ import (
 const (
 	// From firstInquiryDelay on, a blocked stream asks its sender every inquiryInterval. An earlier release ignores that.
 	firstInquiryDelay, inquiryInterval = 10 * time.Second, 5 * time.Second
+	// From droneInquiryDelay on, when the sender has had time to answer, one flood in each inquiryInterval asks the drones.
+	droneInquiryDelay = firstInquiryDelay + inquiryInterval
 	// A handheld catches up with the all-hands log until catchUpTimeout after it has taken an entry of at least minCatchUpAge.
 	minCatchUpAge, catchUpTimeout = 10 * time.Second, 10 * time.Second
 )
@@ -20,15 +22,27 @@ const (
 type backlogProgress struct {
 	lowestTaken   map[mesh.NodeID]uint64 // by sender: the lowest sequence number since the last advanceBlockedTimes
 	catchUpEndsAt time.Duration
+	// gapEndedAt has, by sender, when the wait for a missing message last timed out.
+	gapEndedAt map[mesh.NodeID]time.Duration
+	// droneInquiryAt is the earliest time of the next call of inquireAtDrones that floods.
+	droneInquiryAt time.Duration
+}
+
+func newBacklogProgress(now time.Duration) backlogProgress {
+	return backlogProgress{map[mesh.NodeID]uint64{}, now, map[mesh.NodeID]time.Duration{}, now}
 }
 
 func (a *arrival) isFromLog() bool {
 	return slices.ContainsFunc(a.replyTargets, func(target replyTarget) bool { return target.isLog })
 }
 
-// recordProgress notes that the inbox has taken current, which is not early.
-func (r *receiver) recordProgress(current *arrival) {
+// recordProgress notes that the inbox has taken current.
+func (r *receiver) recordProgress(current *arrival, isEarly bool) {
 	sender, now := current.id.Sender.ID, r.Clock.Now()
+	if isEarly {
+		r.gapEndedAt[sender] = now
+		return
+	}
 	if lowest, isKnown := r.lowestTaken[sender]; !isKnown || current.id.Sequence < lowest {
 		r.lowestTaken[sender] = current.id.Sequence
 	}
@@ -37,8 +51,9 @@ func (r *receiver) recordProgress(current *arrival) {
 	}
 }
 
-// countBlockedTime adds elapsed to the arrivals of one stream whose predecessor no holder offers, or cannot be opened.
-func (r *receiver) countBlockedTime(arrivals []*arrival, elapsed time.Duration) {
+// countBlockedTime adds elapsed to the arrivals of one stream whose predecessor no holder offers, or cannot be opened. It returns
+// the mark queries for the predecessors about which the drones should be asked.
+func (r *receiver) countBlockedTime(arrivals []*arrival, elapsed time.Duration) (queries []summary) {
 	hasInquired := false
 	for _, current := range arrivals {
 		if !r.hasCoverage() || r.isNext(current) {
@@ -48,18 +63,39 @@ func (r *receiver) countBlockedTime(arrivals []*arrival, elapsed time.Duration) 
 			continue
 		}
 		lowest, hasProgress := r.lowestTaken[current.id.Sender.ID]
-		mayAwaitLog := current.predecessor.Sender != current.id.Sender || current.isFromLog()
+		gapEndedAt, hadGap := r.gapEndedAt[current.id.Sender.ID]
+		isInSameStream, isFromLog := current.predecessor.Sender == current.id.Sender, current.isFromLog()
 		switch {
 		case hasProgress && lowest < current.predecessor.Sequence:
-			current.blockedTime = 0
-		case mayAwaitLog && r.Clock.Now() < r.catchUpEndsAt: // the log delivers the entries of all senders by age
+			// What an earlier gap has held back shows nothing about this one. The waits would otherwise add up.
+			if !hadGap || gapEndedAt < current.firstHeardAt {
+				current.blockedTime = 0
+			}
+		case (!isInSameStream || isFromLog) && r.Clock.Now() < r.catchUpEndsAt: // the log delivers the entries of all senders by age
+		case (!isInSameStream || isFromLog) && current.deferredTime < r.Deferral: // no drone answers for the log, which a congestion slows too
+			current.deferredTime += elapsed
 		default:
 			current.blockedTime += elapsed
 			if !hasInquired && current.blockedTime >= firstInquiryDelay && current.blockedTime%inquiryInterval < elapsed {
 				hasInquired = true
 				r.inquireAtSender(current)
 			}
+			// All recipients would ask about the same entry of the log.
+			if current.blockedTime >= droneInquiryDelay && (!isInSameStream || !isFromLog) {
+				queries = append(queries, summary{recipient: r.Self.ID, id: current.predecessor, isUrgent: current.isUrgent})
+			}
 		}
+	}
+	return queries
+}
+
+// inquireAtDrones floods queries. A drone that has one of those messages for this handheld answers with verdictHeld, unless it runs
+// an earlier release. See inquireAtSender for the group key.
+func (r *receiver) inquireAtDrones(queries []summary) {
+	if now := r.Clock.Now(); len(queries) > 0 && now >= r.droneInquiryAt && !r.keyring.IsGroupKeyOutdated() {
+		r.droneInquiryAt = now + inquiryInterval
+		r.Counters["message_drone_inquiries"]++
+		r.floodSummaries(kindMarkQuery, queries[:min(len(queries), maxFloodedQueries)])
 	}
 }
 
@@ -88,14 +124,28 @@ func (s *sender) answerInquiries(recipient mesh.NodeID, replies []summary) {
 	s.sendSummaries(recipient, kindReply, answers)
 }
 
-// handleInquiryAnswers restarts the blocked time of each stream for which its sender, origin, has the missing message.
+// handleInquiryAnswers restarts the blocked time of each stream for which its sender, origin, has the missing message. If origin is
+// a drone, it does so for the successors of the messages that the drone has.
 func (r *receiver) handleInquiryAnswers(origin mesh.NodeID, replies []summary) {
+	var confirmedStreams []mesh.Peer
+	heldByDrone := map[ID]bool{}
 	for _, reply := range replies {
-		if reply.verdict == verdictHeld && reply.recipient == r.Self.ID && reply.id.Sender.ID == origin {
-			for _, current := range r.arrivals.bySender.Get(reply.id.Sender) {
-				if current.blockedTime < blockedTimeout {
-					current.blockedTime = 0
-				}
+		switch {
+		case reply.verdict != verdictHeld || reply.recipient != r.Self.ID:
+		case origin.IsDrone():
+			heldByDrone[reply.id] = true
+		case reply.id.Sender.ID == origin:
+			confirmedStreams = append(confirmedStreams, reply.id.Sender)
+		}
+	}
+	if len(confirmedStreams)+len(heldByDrone) == 0 {
+		return
+	}
+	for sender, arrivals := range r.arrivals.bySender.All() {
+		isConfirmed := slices.Contains(confirmedStreams, sender)
+		for _, current := range arrivals {
+			if current.blockedTime < blockedTimeout && (isConfirmed || heldByDrone[current.predecessor]) {
+				current.blockedTime = 0
 			}
 		}
 	}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/store"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 )
 
 // storeMaydayBehindAPartition stores a text on the unreachable drones 0 and 1, and then another text and a mayday on drones 2 and 3.
@@ -136,26 +135,36 @@ func TestRecipientRepeatsABlockedMaydayFromEitherOfItsDrones(t *testing.T) {
 	}
 }
 
-// A program that reads only the inbox takes the last entry for the sender's latest word.
-func TestKnownIssueRepeatOfAnEarlierMaydayFollowsThatOfALaterOne(t *testing.T) {
-	knownissue.Expect(t, "the recipient repeats each blocked mayday when it learns of it")
-	s, sender, recipient := newSwarm(t, 1, 6, 2), mesh.HandheldID(0), mesh.HandheldID(1)
-	for index := range s.drones {
-		s.Isolate(mesh.DroneID(index))
+// The recipient learns of the maydays in the order of droneIndexes. A program that reads only the inbox takes the last entry that is not superseded.
+func TestRepeatOfAnEarlierMaydayAfterThatOfALaterOneIsSuperseded(t *testing.T) {
+	for _, droneIndexes := range [][]int{{4, 2}, {2, 4}} {
+		for restartCount := range 2 {
+			s, sender, recipient := newSwarm(t, 1, 6, 2), mesh.HandheldID(0), mesh.HandheldID(1)
+			for index := range s.drones {
+				s.Isolate(mesh.DroneID(index))
+			}
+			var ids []ID
+			for index, request := range []Request{buildRequest("text", 1), buildRepeatedMayday(1), buildRepeatedMayday(1)} {
+				s.Isolate(sender)
+				s.Connect(sender, mesh.DroneID(2*index))
+				s.Connect(mesh.DroneID(2*index), mesh.DroneID(2*index+1))
+				request.IdempotencyKey = ""
+				ids = append(ids, s.waitForState(s.sendRequest(0, request), Stored).ID)
+			}
+			s.handhelds[0].Crash()
+			var expected, actual [][]any
+			for _, index := range droneIndexes {
+				for range restartCount {
+					s.restartHandheld(1, nil)
+				}
+				s.Connect(recipient, mesh.DroneID(index))
+				s.Run(12 * time.Second)
+				expected = append(expected, []any{"repeat of " + ids[index/2].String(), index < droneIndexes[0]})
+			}
+			for _, entry := range s.handhelds[1].ReadInbox(0, 10) {
+				actual = append(actual, []any{string(entry.Body), entry.IsSuperseded})
+			}
+			require.Equal(t, expected, actual, "restartCount %d", restartCount)
+		}
 	}
-	var ids []ID
-	for index, request := range []Request{buildRequest("text", 1), buildRepeatedMayday(1), buildRepeatedMayday(1)} {
-		s.Isolate(sender)
-		s.Connect(sender, mesh.DroneID(2*index))
-		s.Connect(mesh.DroneID(2*index), mesh.DroneID(2*index+1))
-		request.IdempotencyKey = ""
-		ids = append(ids, s.waitForState(s.sendRequest(0, request), Stored).ID)
-	}
-	s.handhelds[0].Crash()
-	for _, index := range []int{4, 2} {
-		s.Connect(recipient, mesh.DroneID(index))
-		s.Run(10 * time.Second)
-	}
-	bodies := s.readBodies(1)
-	require.Equal(t, "repeat of "+ids[2].String(), bodies[len(bodies)-1], "%q", bodies)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/identity"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
+	"github.com/vuhara/swarmnet/internal/testbed/simulator/virtual"
 )
 
 func TestMessageIsEarlyOnlyOnceTheSenderOfItsQueuedPredecessorIsGone(t *testing.T) {
@@ -105,5 +106,100 @@ func TestSlowCatchUpWithTheLogIsInOrderAndNeedsEachEntryOnce(t *testing.T) {
 		require.Greater(t, s.Now()-startedAt, blockedTimeout)
 		require.Equal(t, append(expected, "direct"), s.readBodies(2))
 		require.Less(t, countDeliveries()-earlierCount, uint64(entryCount*11/10))
+	}
+}
+
+func TestDeferredPredecessorOfAnAbsentSenderMakesNoMessageEarly(t *testing.T) {
+	for _, isPartitioned := range []bool{false, true} {
+		s := newSwarm(t, 1, 2, 2)
+		s.Filter = func(datagram harness.Datagram) bool { // the congested mesh defers every direct delivery
+			kind := getKind(datagram)
+			return kind != kindDeliver && kind != kindAnnouncement
+		}
+		s.waitForState(s.sendText(0, "instruction", 1), Stored)
+		s.sendText(0, "ignore it")
+		s.Run(time.Second)
+		s.Isolate(mesh.HandheldID(0))
+		s.Run(2 * blockedTimeout)
+		require.Empty(t, s.readBodies(1))
+		expected := []string{"instruction", "ignore it"}
+		if s.Filter = nil; isPartitioned { // only the log still reaches the recipient
+			s.Filter = func(datagram harness.Datagram) bool { return getKind(datagram) == 0 }
+			expected = []string{"ignore it (early)"}
+		}
+		s.Run(blockedTimeout + 2*time.Second)
+		require.Equal(t, expected, s.readBodies(1))
+	}
+}
+
+// The log of the recipient's drone lacks the first entry, and its beacons report a congestion.
+func TestCongestionExtendsTheWaitForAnEntryOfTheLogByTheDeferral(t *testing.T) {
+	const deferral = 40 * time.Second
+	s := newSwarm(t, 1, 2, 2)
+	s.Isolate(mesh.HandheldID(0))
+	first, second := s.sendText(0, "instruction"), s.sendText(0, "ignore it")
+	s.waitForState(second, Queued)
+	sender, recipient := s.handhelds[0].sender, s.handhelds[1]
+	sealed, tickEndpoint := sender.getEnvelope(sender.findOpen(second)), recipient.OnTick
+	require.Equal(t, first, sealed.predecessor)
+	recipient.OnTick = func() {
+		recipient.Environment.Deferral = deferral
+		require.NoError(t, recipient.receiver.takeEnvelope(replyTarget{mesh.DroneID(0), true}, sealed, offer{}, false))
+		tickEndpoint()
+	}
+	s.Run(deferral + blockedTimeout - 2*time.Second)
+	require.Empty(t, s.readBodies(1))
+	s.Run(4 * time.Second)
+	require.Equal(t, []string{"ignore it (early)"}, s.readBodies(1))
+	require.Zero(t, recipient.Environment.Counters["message_drone_inquiries"])
+}
+
+// The direct messages of the sender's lost disk were never stored. Each leaves a gap before two messages to all hands.
+func TestWaitsForTheGapsOfOneSenderDoNotAddUp(t *testing.T) {
+	s := newSwarm(t, 1, 2, 2)
+	s.waitForRun(1)
+	s.handhelds[1].Crash()
+	s.Filter = func(datagram harness.Datagram) bool { return getKind(datagram) != kindSubmit }
+	var expected []string
+	for index := range 4 {
+		s.sendText(0, "lost", 1)
+		s.Run(time.Second)
+		for _, body := range []string{fmt.Sprint("first of ", index), fmt.Sprint("second of ", index)} {
+			expected = append(expected, body)
+			s.sendText(0, body)
+			s.Run(time.Second)
+		}
+	}
+	s.restartHandheld(0, virtual.NewDisk())
+	s.restartHandheld(1, virtual.NewDisk())
+	s.Run(blockedTimeout + catchUpTimeout + 5*time.Second)
+	require.Subset(t, s.readBodies(1), expected)
+}
+
+// The later entries would fill the recipient's reorder buffer, and their wait would begin long before the earlier ones are offered.
+func TestCatchUpWithTheLogIsInOrderAfterTheSendersClockIsSetBack(t *testing.T) {
+	const earlierCount, laterCount = 20, 2500
+	for _, isRestarted := range []bool{false, true} {
+		s := newSwarm(t, 1, 2, 2)
+		s.Isolate(mesh.HandheldID(1))
+		var expected []string
+		var last ID
+		for index := range earlierCount + laterCount {
+			if index == earlierCount {
+				if s.waitForState(last, Stored); isRestarted {
+					s.restartHandheld(0, nil)
+					s.Isolate(mesh.HandheldID(1))
+				}
+				s.handhelds[0].Process.SetSkew(-time.Hour, 0)
+			}
+			expected = append(expected, fmt.Sprint("notice ", index))
+			last = s.sendText(0, expected[index])
+			s.Run(time.Millisecond)
+		}
+		s.waitForState(last, Stored)
+		s.handhelds[0].Crash()
+		s.Connect(mesh.HandheldID(1), mesh.DroneID(0))
+		s.Run(blockedTimeout / 2)
+		require.True(t, slices.Equal(expected, s.readBodies(1)), "isRestarted=%t: the inbox has %d entries", isRestarted, len(s.readBodies(1)))
 	}
 }

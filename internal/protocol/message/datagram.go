@@ -50,7 +50,7 @@ const (
 	verdictRequested                          // the holder should transmit it
 	verdictBlocked                            // no holder has announced its predecessor, which only an inquiry at the sender names
 	verdictBlockedAfterRestart                // the same, and the recipient may have lost that with its disk
-	verdictHeld                               // to a holder's mark query: this drone has it in custody, undelivered; to an inquiry: the sender has its predecessor
+	verdictHeld                               // to a holder's mark query: this drone has it in custody, undelivered; to the recipient's: or ferries it; to an inquiry: the sender has its predecessor
 	verdictWithheld                           // the recipient has it, but gives no receipt, because another device runs its key
 )
 

@@ -48,14 +48,16 @@ func (r *receiver) isNext(current *arrival) bool {
 // advanceBlockedTimes adds elapsed to the arrivals whose predecessor no holder offers, and considers again all that may have stopped waiting.
 func (r *receiver) advanceBlockedTimes(elapsed time.Duration) {
 	var due []mesh.NodeID
+	var queries []summary
 	for sender, arrivals := range r.arrivals.bySender.All() {
-		r.countBlockedTime(arrivals, elapsed)
+		queries = append(queries, r.countBlockedTime(arrivals, elapsed)...)
 		for _, current := range arrivals {
 			if r.isNext(current) && (current.isReceived || current.blockedTime >= blockedTimeout) {
 				due = append(due, sender.ID)
 			}
 		}
 	}
+	r.inquireAtDrones(queries)
 	clear(r.lowestTaken)
 	for handheld := range r.inbox.earlyByHandheld.All() {
 		due = append(due, handheld)

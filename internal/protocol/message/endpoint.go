@@ -26,6 +26,8 @@ type EndpointConfig struct {
 	PriorityContentType string
 	// MayLackGroupKey, if not nil, reports whether the recipients may never get the key that seals a message to all hands now.
 	MayLackGroupKey func() bool
+	// FindOriginal returns the mayday or cancellation that the body of a repeat or a copy names. If it is nil, no entry has IsSuperseded.
+	FindOriginal func(body []byte) (ID, bool)
 }
 
 // Endpoint is a handheld's outbox and inbox. All methods and observers run on the event loop.
@@ -59,7 +61,7 @@ func NewEndpoint(config EndpointConfig) (*Endpoint, error) {
 	if err := errors.Join(outboxErr, inboxErr); err != nil {
 		return nil, err
 	}
-	sent.lineage = origin.lineage
+	sent.lineage, received.findOriginal = origin.lineage, config.FindOriginal
 	e := &Endpoint{port: p, outbox: sent, inbox: received, sender: newSender(p, sent, received), receiver: newReceiver(p, received), reclaimedAt: p.Clock.Now()}
 	p.log = allhands.NewEndpoint(allhands.EndpointConfig{Environment: config.Environment, Network: config.Network, Inbox: e.receiver, Outbox: e.sender})
 	p.courier = courier.NewEndpoint(courier.Config{Environment: config.Environment, Network: config.Network, Keyring: config.Keyring, Store: config.Store, Messages: (*courierMessages)(e)})
@@ -70,7 +72,7 @@ func NewEndpoint(config EndpointConfig) (*Endpoint, error) {
 			p.log.HandleDatagram(origin, payload)
 		}
 	})
-	e.receiver.origin, e.receiver.hasLostEntries = origin, origin.isRestored
+	e.receiver.loadDiskLoss(origin)
 	config.Network.Handle(mesh.ProtocolMessage, e.handleDatagram)
 	config.Network.Handle(mesh.ProtocolDelivery, p.acceptOnly(kindDeliver, e.handleDatagram))
 	return e, nil
@@ -97,6 +99,7 @@ func (e *Endpoint) Tick() {
 		e.receiver.repeatBlockedMaydays()
 		e.receiver.advanceBlockedTimes(reclaimInterval)
 	}
+	e.receiver.saveDiskLoss()
 	e.sender.runs.announceRun()
 	e.sender.deliverDirectly()
 	e.port.timers.Tick()

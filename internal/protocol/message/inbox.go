@@ -33,6 +33,7 @@ type inbox struct {
 	inboxOrder
 	repeats ordered.Map[repeatKey, takenRepeat] // the latest ones
 
+	latestMaydays
 	retention
 	optionalReaders
 	formerReaders
@@ -66,6 +67,7 @@ func loadInbox(p *port, disk store.Store, tuning Tuning) (*inbox, error) {
 	b.flushTimer.Fire = b.flushWrites
 	b.loadOrder()
 	b.loadRepeats()
+	b.loadLatestMaydays()
 	b.loadRetention()
 	b.loadAllowances()
 	b.loadOptionalReaders()
@@ -106,8 +108,8 @@ func (b *inbox) appendLostEntry() {
 func encodeDelivery(delivery Delivery, isUrgent bool) store.Operation {
 	record := slices.Grow(beginRecord(), len(delivery.Body)+summaryBytes).Uint(delivery.Cursor).Int(delivery.ReceivedAt.UnixMilli())
 	record = appendContent(appendID(record, delivery.ID), delivery.Content, delivery.SentAt).Uint(delivery.Cursor - delivery.previousCursor)
-	if delivery.Flag != "" || delivery.WasEarly || delivery.MayBeRepeat || delivery.PredatesDisk || delivery.IsCompacted {
-		record = record.Uint(0).Text(string(delivery.Flag)).Bool(delivery.WasEarly).Bool(delivery.MayBeRepeat).Bool(delivery.PredatesDisk).Bool(delivery.IsCompacted)
+	if delivery.Flag != "" || delivery.WasEarly || delivery.MayBeRepeat || delivery.PredatesDisk || delivery.IsCompacted || delivery.IsSuperseded {
+		record = record.Uint(0).Text(string(delivery.Flag)).Bool(delivery.WasEarly).Bool(delivery.MayBeRepeat).Bool(delivery.PredatesDisk).Bool(delivery.IsCompacted).Bool(delivery.IsSuperseded)
 	}
 	return store.Operation{Key: formatKey(deliveryPrefix, delivery.Cursor), Value: record, Archive: true, IsUrgent: isUrgent, IsIncoming: true}
 }
@@ -123,7 +125,7 @@ func decodeDelivery(record store.Record) (Delivery, error) {
 	if reader.More() && reader.Uint() == 0 { // format 4 has a positive number here, about its clock
 		delivery.Flag, delivery.WasEarly = Flag(reader.Text()), reader.Bool()
 		delivery.MayBeRepeat, delivery.PredatesDisk = reader.More() && reader.Bool(), reader.More() && reader.Bool()
-		delivery.IsCompacted = reader.More() && reader.Bool()
+		delivery.IsCompacted, delivery.IsSuperseded = reader.More() && reader.Bool(), reader.More() && reader.Bool()
 	}
 	if reader.Err() != nil {
 		return Delivery{Cursor: parseKeyNumber(record.Key)}, store.ErrCorrupt
@@ -145,6 +147,7 @@ func (b *inbox) appendDelivery(delivery Delivery, isUrgent bool, retryMayday fun
 	delivery.Cursor, delivery.ReceivedAt = b.nextCursor, time.UnixMilli(b.Clock.WallTime().UnixMilli())
 	delivery.previousCursor, b.appendedCursor = b.appendedCursor, delivery.Cursor
 	b.nextCursor++
+	delivery.IsSuperseded = retryMayday != nil && b.advanceLatestMayday(&delivery) && delivery.IsRepeat
 	batch, entry := b.getQueuedBatch(), encodeDelivery(delivery, isUrgent)
 	entry.LeavesMaydayReserve = retryMayday == nil
 	if retryMayday != nil {

@@ -38,8 +38,17 @@ func (c *Custodian) handleMarkQuery(peer mesh.Peer, queries []summary) {
 	}
 	replies := c.marks.listMarks(queries)
 	for _, query := range queries {
-		if origin == query.id.Sender.ID && c.held[query.id] != nil && c.dispatcher.findTask(query.recipient, query.id) != nil {
-			replies = append(replies, query.buildReply(verdictHeld))
+		t := c.dispatcher.findTask(query.recipient, query.id)
+		if t == nil || origin != query.recipient && (origin != query.id.Sender.ID || c.held[query.id] == nil) {
+			continue
+		}
+		replies = append(replies, query.buildReply(verdictHeld))
+		if origin == query.recipient && query.isUrgent { // an urgent message on other drones waits for it
+			for _, earlier := range t.destination.listStream(t.id.Sender) {
+				if earlier.id.Sequence <= t.id.Sequence {
+					earlier.escalatePriority()
+				}
+			}
 		}
 	}
 	c.sendSummaries(origin, kindReply, replies)

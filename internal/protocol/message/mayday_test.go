@@ -179,6 +179,11 @@ func buildRepeatedMayday(recipientIndices ...int) Request {
 	return request
 }
 
+func findRepeatedID(body []byte) (ID, bool) {
+	id, err := ParseID(strings.TrimPrefix(string(body), "repeat of "))
+	return id, err == nil
+}
+
 func TestRepeatOfAMaydayBehindABacklogOutlivesItsSender(t *testing.T) {
 	for _, recipientIndices := range [][]int{{1, 2}, nil} {
 		s := newSmallCapacitySwarm(t, 3)

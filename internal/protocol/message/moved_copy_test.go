@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/virtual"
 )
@@ -51,19 +50,4 @@ func TestOfferHasTheAgeOfItsCopy(t *testing.T) {
 	held := s.drones[0].held[id]
 	held.dropMessage()
 	require.InDelta(t, time.Minute, s.drones[0].holdMessage(held.copy, held.envelope).tasks[0].getOffer().age, float64(time.Second))
-}
-
-func TestKnownIssueFirstDeliveryAfterALostDiskIsOnlyARepeat(t *testing.T) {
-	knownissue.Expect(t, "a new disk cannot tell when the lost one stopped receiving")
-	s := newSwarm(t, 1, 2, 2)
-	s.waitForRun(1)
-	s.handhelds[1].Crash()
-	s.Run(25 * time.Second)
-	s.waitForState(s.sendText(0, "order", 1), Stored)
-	s.handhelds[0].Crash()
-	s.isReachable = func(id mesh.NodeID) bool { return id != mesh.HandheldID(0) }
-	s.Run(5 * time.Second)
-	s.restartHandheld(1, virtual.NewDisk())
-	s.waitUntilIdle()
-	require.Equal(t, []string{"order"}, s.readBodies(1))
 }

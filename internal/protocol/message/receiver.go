@@ -33,7 +33,7 @@ type receiver struct {
 func newReceiver(p *port, box *inbox) *receiver {
 	r := &receiver{port: p, inbox: box, startedAt: p.Clock.Now(), requests: requestWindow{window: newWindow(p)}, buildRepeatBody: getOriginalBody}
 	r.requests.timer.Fire, r.requests.expiryTimer.Fire, r.replyTimer.Fire = r.requestMessages, r.expireRequests, r.sendReplies
-	r.inflow, r.backlogProgress = newInflow(r.startedAt), backlogProgress{map[mesh.NodeID]uint64{}, r.startedAt}
+	r.inflow, r.backlogProgress = newInflow(r.startedAt), newBacklogProgress(r.startedAt)
 	r.diskLoss = diskLoss{startCounter: p.Run.Counter, lostSpans: map[mesh.Peer]spanSet{}}
 	r.checks.isStarted, r.checks.queryTimer.Fire, r.checks.retryTimer.Fire = map[mesh.Peer]bool{}, r.sendChecks, r.retryChecked
 	return r
@@ -150,12 +150,13 @@ func (r *receiver) listPrecedingEntries(current *arrival) bool {
 
 // selectFlag returns the flag of current, which is received and next.
 func (r *receiver) selectFlag(current *arrival) Flag {
+	isLate := r.inbox.isBehindList(&current.delivery, current.provenance) || r.isBehindLostList(current)
 	switch {
-	case r.mayBeRepeat(current):
+	case r.isKnownRepeat(current) || isLate && r.isLikelyRepeat(current):
 		return FlagMaybeRepeat
 	case current.delivery.IsRepeat: // it is beside the list anyway
 		return ""
-	case r.inbox.isBehindList(&current.delivery, current.provenance) || r.isBehindLostList(current):
+	case isLate:
 		return FlagLate
 	case r.isEarly(current):
 		return FlagEarly
@@ -166,15 +167,14 @@ func (r *receiver) selectFlag(current *arrival) Flag {
 // appendArrival takes current, which is next. If the store refuses a mayday together with other messages,
 // it is written again without them, as a repeat if its predecessor was among them.
 func (r *receiver) appendArrival(current *arrival) {
+	r.saveDiskLoss()
 	delivery, isEarly := current.delivery, r.isEarly(current)
 	delivery.Flag, delivery.PredatesDisk = r.selectFlag(current), r.predatesDisk(current)
-	delivery.MayBeRepeat = delivery.Flag != FlagMaybeRepeat && r.mayPredateDisk(current) && r.mayHaveBeenDelivered(current)
+	delivery.MayBeRepeat = delivery.Flag != FlagMaybeRepeat && r.mayBeRepeat(current)
 	if !delivery.IsRepeat && !isEarly && !r.inbox.isBehindList(&delivery, current.provenance) {
 		r.inbox.advancePosition(&delivery, current.provenance)
 	}
-	if !isEarly {
-		r.recordProgress(current)
-	}
+	r.recordProgress(current, isEarly)
 	r.inbox.takeMessage(current.id, current.spanStart, delivery.Flag == FlagEarly)
 	if delivery.IsRepeat && r.inbox.hasEqualRepeat(&delivery) {
 		return

@@ -31,6 +31,7 @@ type arrival struct {
 	sealedPredecessor ID            // that the envelope names
 	spanStart         uint64        // that the envelope states
 	blockedTime       time.Duration // see countBlockedTime
+	deferredTime      time.Duration // that a congestion has kept out of blockedTime
 	provenance                      // by the offers so far
 	staleness
 	delivery     Delivery    // authenticated; it has its body only while isReceived

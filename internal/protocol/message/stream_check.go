@@ -37,47 +37,6 @@ type streamCheck struct {
 	answeredAt time.Duration // when the answers are due; mesh.Never before the query
 }
 
-// diskLoss is the evidence of this run that the handheld has had entries which its disk lacks.
-type diskLoss struct {
-	origin         diskOrigin
-	startCounter   uint64                // of Environment.Run, which only a peer's evidence raises
-	hasLostEntries bool                  // a mark has shown it, or this is the first run after a restore
-	lostSpans      map[mesh.Peer]spanSet // the marks of the streams in which a lost disk had the checked message or a later one
-}
-
-func (r *receiver) hasLostDisk() bool { return r.hasLostEntries || r.Run.Counter != r.startCounter }
-
-// mayBeRepeat reports whether a lost disk had current, or may have had it from a holder that is out of touch with the present ones.
-func (r *receiver) mayBeRepeat(current *arrival) bool {
-	return r.lostSpans[current.id.Sender].contains(current.id.Sequence) || r.hasLostDisk() && r.mayHaveBeenDelivered(current)
-}
-
-// isBehindLostList reports whether a lost disk had a later message of the stream of current.
-func (r *receiver) isBehindLostList(current *arrival) bool {
-	spans := r.lostSpans[current.id.Sender]
-	return spans.findIndex(current.id.Sequence) < len(spans)
-}
-
-// predatesDisk needs no time of day. It reports false if the holder has restarted, because the age is then unknown.
-func (r *receiver) predatesDisk(current *arrival) bool {
-	return r.origin.isFirstRun && current.createdBy < r.startedAt && r.Clock.Now()-current.createdBy < maxOfferAge
-}
-
-// mayPredateDisk takes a message that is older than this run. Monotonic time does not reach back to an earlier run, so the time of day stands in.
-func (r *receiver) mayPredateDisk(current *arrival) bool {
-	return r.origin.isFirstRun || current.delivery.SentAt.Before(r.origin.createdAt)
-}
-
-// mayHaveBeenDelivered reports whether another holder may have delivered current before this run, without the knowledge of its present ones.
-func (r *receiver) mayHaveBeenDelivered(current *arrival) bool {
-	if current.createdBy >= r.startedAt || !current.isStale() {
-		return false
-	}
-	latest := r.inbox.positions[current.delivery.getAuthor()]
-	followsYoungerMessage := latest.isAgeExact && latest.createdBy > r.startedAt && !r.inbox.isBehindList(&current.delivery, current.provenance)
-	return !followsYoungerMessage
-}
-
 // isCheckPending reports whether current, which is received and next in its stream, must wait.
 func (r *receiver) isCheckPending(current *arrival) bool {
 	c, sender, now := &r.checks, current.id.Sender, r.Clock.Now()
@@ -85,7 +44,7 @@ func (r *receiver) isCheckPending(current *arrival) bool {
 		return false
 	}
 	switch check := c.pending.Get(sender); {
-	case current.isMayday || current.isUrgent && !r.mayBeRepeat(current) || sender.ID == r.Self.ID:
+	case current.isMayday || current.isUrgent && !r.isLikelyRepeat(current) || sender.ID == r.Self.ID:
 	// A holder that missed a receipt offers an earlier message, about which the query for a later one shows nothing.
 	case (check == nil || current.id.Sequence < check.first.Sequence) && r.isOld(current):
 		r.startCheck(current)

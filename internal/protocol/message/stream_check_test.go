@@ -216,7 +216,7 @@ func TestMessageThatArrivesAgainIsFlaggedWhileItsMarksAreOutOfReach(t *testing.T
 		s.Run(time.Second)
 		s.Connect(mesh.HandheldID(1), mesh.DroneID(1))
 		s.Run(time.Minute)
-		require.Equal(t, []string{"first (maybe_repeat)"}, s.readBodies(1), "Urgent=%t", request.Urgent)
+		require.Equal(t, [][]any{{"first", Flag(""), true, true}}, s.describeEntries(), "Urgent=%t", request.Urgent)
 	}
 }
 
@@ -230,7 +230,7 @@ func TestMessageThatItsAbsentSenderMayHaveDeliveredIsFlagged(t *testing.T) {
 	s.Run(time.Minute)
 	s.restartHandheld(1, virtual.NewDisk())
 	s.waitUntilIdle()
-	require.Equal(t, []string{"first (maybe_repeat)"}, s.readBodies(1))
+	require.Equal(t, [][]any{{"first", Flag(""), true, true}}, s.describeEntries())
 }
 
 // The image has the counter of the run that it interrupts, so no witness knows a higher one.
@@ -284,7 +284,7 @@ func TestUnwitnessedDiskLossMarksARepeatInTheList(t *testing.T) {
 	}
 }
 
-// A lost disk alone, or a lost drone alone, gives no reason to doubt a message.
+// A lost drone alone gives no reason to doubt a message. A lost disk gives the label, as in TestRepeatWhoseReceiptWasLostWithTheDiskIsLabelled.
 func TestMessageThatNoLostDiskCanHaveHadIsNotFlagged(t *testing.T) {
 	for _, isDiskLost := range []bool{false, true} {
 		s := newSwarm(t, 1, 3, 2)
@@ -299,7 +299,7 @@ func TestMessageThatNoLostDiskCanHaveHadIsNotFlagged(t *testing.T) {
 		s.Run(time.Minute)
 		s.restartHandheld(1, disk)
 		s.waitUntilIdle()
-		require.Equal(t, [][]any{{"first", Flag(""), false, isDiskLost}}, s.describeEntries(), "isDiskLost=%t", isDiskLost)
+		require.Equal(t, [][]any{{"first", Flag(""), isDiskLost, isDiskLost}}, s.describeEntries(), "isDiskLost=%t", isDiskLost)
 	}
 }
 

@@ -149,7 +149,7 @@ func (s *swarm) startHandheld(node *harness.Node) *testHandheld {
 	require.NoError(s.t, err)
 	store.StartRun(node.Environment, node.Store)
 	endpoint, err := NewEndpoint(EndpointConfig{Environment: node.Environment, Network: floodingNetwork{node.Network, id, s}, Keyring: keyring, Store: node.Store, Tuning: s.tuning,
-		PriorityContentType: priorityContentType})
+		PriorityContentType: priorityContentType, FindOriginal: findRepeatedID})
 	require.NoError(s.t, err)
 	endpoint.SetRepeatBuilder(func(original Status) []byte { return buildRepeatedMayday().BuildRepeatBody(original.ID) })
 	endpoint.SetLossNoticeBuilder(func(lost Status, recipient mesh.NodeID) (Request, bool) {

@@ -172,9 +172,11 @@ type Delivery struct {
 	Flag       Flag
 	// WasEarly marks the second entry of a message, with which it joins the list. The first has FlagEarly.
 	WasEarly bool
-	// MayBeRepeat marks an entry without FlagMaybeRepeat that an earlier disk may have had, although nothing shows that there was one.
-	// It stays in the list, because a first start looks the same.
+	// MayBeRepeat marks an entry without FlagMaybeRepeat that an earlier disk may have had, although no receipt shows that.
+	// It stays in the list, because a first delivery looks the same.
 	MayBeRepeat bool
+	// IsSuperseded marks a repeat that follows a later mayday or cancellation of its author, or a repeat of that.
+	IsSuperseded bool
 	// PredatesDisk marks a message whose age shows that it was sent before the first start on this blank or restored disk.
 	PredatesDisk bool
 	// IsCompacted marks an entry that waits only for optional readers. It may lack Body; see Endpoint.SetOptionalReaders.

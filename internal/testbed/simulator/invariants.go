@@ -160,12 +160,13 @@ func (s *Swarm) checkInboxesAreDistinct() {
 		if current.machine.process.IsDead() {
 			continue
 		}
-		isPresent := map[message.ID]bool{}
+		latestFlags := map[message.ID]message.Flag{}
 		for _, delivery := range current.handheld.Messages.ReadInbox(0, math.MaxInt) {
-			if isPresent[delivery.ID] && !delivery.WasEarly {
+			flag, isPresent := latestFlags[delivery.ID]
+			if joinsList := flag == message.FlagEarly && delivery.WasEarly && delivery.Flag == ""; isPresent && !joinsList {
 				s.addError("the inbox of %s has %s twice", current.id, delivery.ID)
 			}
-			isPresent[delivery.ID] = true
+			latestFlags[delivery.ID] = delivery.Flag
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
+	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/store/backup"
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/history"
@@ -71,12 +72,20 @@ func (t *trial) buildRestoredDisk(archive *bytes.Buffer) (*virtual.Disk, error) 
 	return disk, err
 }
 
-// checkRestorations requires that a restored disk gives each job of its backup an earlier outcome, or job.Unknown.
+// checkRestorations requires that a restored disk gives each job of its backup an earlier outcome, or job.Unknown, and that it
+// labels each message that a lost disk had.
 func (t *trial) checkRestorations() {
 	timeline := t.Index.NewTimeline()
 	for _, restored := range t.restorations {
 		restoredAt := history.Micros(restored.at.Microseconds())
 		generation := timeline.GetDiskGeneration(restored.node, restoredAt)
+		for _, delivery := range t.Index.Deliveries {
+			isRepeat := delivery.Previous != nil && delivery.Previous.Time < restoredAt && !delivery.WasEarly
+			if isRepeat && delivery.Recipient == restored.node && timeline.GetDiskGeneration(restored.node, delivery.Time) == generation &&
+				!delivery.MayBeRepeat && delivery.Flag != string(message.FlagMaybeRepeat) {
+				t.addError("%s reached %s again without a label after the restore at %v", delivery.Message.ID, restored.node, restored.at)
+			}
+		}
 		for _, record := range t.Index.Jobs {
 			if record.Submitted.Handheld != restored.node || record.Submitted.Time >= restoredAt {
 				continue

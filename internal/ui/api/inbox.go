@@ -212,7 +212,7 @@ func (e *exchange) convertDeliveries(deliveries []message.Delivery, isInlined bo
 			Cursor: delivery.Cursor, ID: delivery.ID.String(), From: convertContact(roster.GetSender(delivery)),
 			To: addressees, Channel: delivery.Channel, Content: convertContent(delivery.Content),
 			SentAt: delivery.SentAt.UTC(), ReceivedAt: delivery.ReceivedAt.UTC(), IsRepeat: delivery.IsRepeat,
-			Flag: client.DeliveryFlag(delivery.Flag), WasEarly: delivery.WasEarly, MayBeRepeat: delivery.MayBeRepeat,
+			Flag: client.DeliveryFlag(delivery.Flag), WasEarly: delivery.WasEarly, MayBeRepeat: delivery.MayBeRepeat, IsSuperseded: delivery.IsSuperseded,
 		}
 		if original, isCopy := event.FindOriginal(delivery.Content); isCopy {
 			converted.SentAt, converted.ResendOf = original.SentAt, original.ID.String()

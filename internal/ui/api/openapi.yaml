@@ -1300,8 +1300,9 @@ components:
             sent_at: {type: string, format: date-time}
             received_at: {type: string, format: date-time}
             repeat: {type: boolean, description: It is the early copy of a mayday that waits behind its sender's other messages.}
-            flag: {type: string, enum: [late, early, maybe_repeat], description: "Why the message is in repeats and not in deliveries. late: later messages of its sender may have been listed. early: an earlier one is missing. maybe_repeat: a disk that the handheld has lost may have had it."}
-            maybe_repeat: {type: boolean, description: "The message is older than the handheld's disk. If that disk has replaced another, the other may have had it."}
+            superseded: {type: boolean, description: This repeat follows a later mayday or cancellation of its sender.}
+            flag: {type: string, enum: [late, early, maybe_repeat], description: "Why the message is in repeats and not in deliveries. late: later messages of its sender may have been listed. early: an earlier one is missing. maybe_repeat: a disk that the handheld has lost had it, or may have had it and it is late."}
+            maybe_repeat: {type: boolean, description: "The message may be older than the handheld's disk. If that disk has replaced another, the other may have had it."}
             resend_of: {type: string, description: "The message was sent again, to a replacement or a later member. This is the id of the first one, and sent_at is its time."}
             was_early: {type: boolean, description: The message has now taken its place in deliveries. An earlier entry with this id has the flag early.}
     DeliveryList:

@@ -185,8 +185,8 @@ func succeedAfterTwoRollbacks(r *run) *history.Event {
 
 func replayAfterLostDisk(r *run) {
 	r.crashHandheld(recipient, 5*history.Second, history.DiskStale)
-	r.repeatEvent(history.MessageDelivered, "m2", 9*history.Second)
-	r.repeatEvent(history.MessageDelivered, "m1", 10*history.Second)
+	r.repeatEvent(history.MessageDelivered, "m1", 9*history.Second)
+	r.repeatEvent(history.MessageDelivered, "m2", 10*history.Second)
 }
 
 func TestCheckFindsEachViolation(t *testing.T) {

@@ -53,60 +53,114 @@ func (c *checker) checkRepeats() {
 // starts new streams, because it cannot remember its last send.
 type stream struct {
 	sender, recipient mesh.NodeID
-	senderGeneration  int32
+
+	senderGeneration, recipientGeneration int32
 }
 
-// checkInboxes requires that each message arrives once per disk of its recipient, and that first arrivals without a flag follow the
-// send order, also across the loss of that disk. An early message arrives a second time, to take its place in that order.
+// anyDisk is the stream.recipientGeneration of the order across all disks of a recipient.
+const anyDisk = -1
+
+// checkInboxes requires that each message arrives once per disk of its recipient, and that the entries without a flag follow the send order
+// on each disk. First arrivals do so across the loss of a disk too, unless their label says that they may be older than the present one.
+// An early message arrives a second time, to take its place in that order.
 func (c *checker) checkInboxes() {
 	c.checkRepeats()
 	latestByStream := map[stream]*history.Message{}
-	for _, delivery := range c.index.Deliveries {
+	for index, delivery := range c.index.Deliveries {
 		sent, recipient, previous := delivery.Message, delivery.Recipient, delivery.Previous
 		if sent.Sender == 0 {
 			continue
 		}
-		c.checkFlag(delivery)
+		c.checkFlag(delivery, c.index.Deliveries[:index])
+		generation := c.timeline.GetDiskGeneration(recipient, delivery.Time)
 		joinsList := delivery.WasEarly && previous != nil && previous.Flag == string(message.FlagEarly)
-		if previous != nil && !joinsList {
-			if c.timeline.GetDiskGeneration(recipient, previous.Time) == c.timeline.GetDiskGeneration(recipient, delivery.Time) {
-				c.addViolation(P3, "%s was delivered to %s again at %v", sent.ID, recipient, delivery.Time.Duration())
+		if previous != nil && !joinsList && c.timeline.GetDiskGeneration(recipient, previous.Time) == generation {
+			c.addViolation(P3, "%s was delivered to %s again at %v", sent.ID, recipient, delivery.Time.Duration())
+			continue
+		}
+		if delivery.Flag != "" {
+			continue
+		}
+		key := stream{sent.Sender, recipient, int32(c.timeline.GetDiskGeneration(sent.Sender, sent.SubmittedAt)), int32(generation)}
+		latest := advanceStream(latestByStream, key, sent)
+		if isFirst := previous == nil || joinsList && previous.Previous == nil; isFirst && c.timeline.GetDiskGeneration(recipient, history.Never) > 0 {
+			key.recipientGeneration = anyDisk
+			if latestOfAll := advanceStream(latestByStream, key, sent); latest == sent && !delivery.MayBeRepeat {
+				latest = latestOfAll
 			}
-			continue
 		}
-		if delivery.Flag != "" || joinsList && previous.Previous != nil {
-			continue
-		}
-		key := stream{sent.Sender, recipient, int32(c.timeline.GetDiskGeneration(sent.Sender, sent.SubmittedAt))}
-		if latest := latestByStream[key]; latest == nil || latest.SendOrder < sent.SendOrder {
-			latestByStream[key] = sent
-		} else {
+		if latest != sent {
 			c.addViolation(P3, "%s was delivered to %s at %v, after the later message %s of the same sender",
 				sent.ID, recipient, delivery.Time.Duration(), latest.ID)
 		}
 	}
 }
 
-// checkFlag requires a cause for each flag, so that none can excuse a wrong order or a duplicate.
-func (c *checker) checkFlag(delivery *history.Delivery) {
+// advanceStream returns the latest message of the stream key, including sent.
+func advanceStream(latestByStream map[stream]*history.Message, key stream, sent *history.Message) *history.Message {
+	if latest := latestByStream[key]; latest != nil && latest.SendOrder > sent.SendOrder {
+		return latest
+	}
+	latestByStream[key] = sent
+	return sent
+}
+
+// checkFlag requires a cause for each flag, so that none can excuse a wrong order or a duplicate, or keep a first delivery out of the list.
+// A lost disk alone is no cause. earlier holds the deliveries that precede delivery.
+func (c *checker) checkFlag(delivery *history.Delivery, earlier []*history.Delivery) {
+	sent, recipient := delivery.Message, delivery.Recipient
+	if delivery.WasEarly && !slices.ContainsFunc(sent.Deliveries, func(other *history.Delivery) bool {
+		return other.Recipient == recipient && other.Flag == string(message.FlagEarly) && other.Time <= delivery.Time
+	}) {
+		c.addViolation(P3, "%s joined the list of %s at %v without an early entry", sent.ID, recipient, delivery.Time.Duration())
+	}
 	if delivery.Flag == "" {
 		return
 	}
-	sent, recipient := delivery.Message, delivery.Recipient
 	hasLostDisk := func(handheld mesh.NodeID) bool { return c.timeline.GetDiskGeneration(handheld, delivery.Time) > 0 }
 	var hasCause bool
 	switch message.Flag(delivery.Flag) {
 	case message.FlagMaybeRepeat:
-		hasCause = hasLostDisk(recipient)
+		hasCause = hasLostDisk(recipient) && (delivery.Previous != nil || c.mayBeOvertaken(delivery, earlier))
 	case message.FlagLate:
-		hasCause = hasLostDisk(recipient) || hasLostDisk(sent.Sender)
+		hasCause = (hasLostDisk(recipient) || hasLostDisk(sent.Sender)) && c.mayBeOvertaken(delivery, earlier)
 	case message.FlagEarly:
-		hasCause = hasLostDisk(recipient) || c.lacksEarlierMessage(sent, recipient, delivery.Time)
+		hasCause = c.lacksEarlierMessage(sent, recipient, delivery.Time) || hasLostDisk(recipient) && c.hasLostEarlierMessage(delivery, earlier)
 		c.checkEarlyIsListed(sent, recipient)
 	}
 	if !hasCause {
 		c.addViolation(P3, "%s was delivered to %s at %v with the flag %q, for which there is no cause", sent.ID, recipient, delivery.Time.Duration(), delivery.Flag)
 	}
+}
+
+// mayBeOvertaken reports whether one of earlier brought the recipient of delivery a later message of its sender, or one from another disk
+// of that sender. A recipient cannot always order two disks.
+func (c *checker) mayBeOvertaken(delivery *history.Delivery, earlier []*history.Delivery) bool {
+	sent := delivery.Message
+	generation := c.timeline.GetDiskGeneration(sent.Sender, sent.SubmittedAt)
+	return slices.ContainsFunc(earlier, func(other *history.Delivery) bool {
+		return other.Recipient == delivery.Recipient && other.Message.Sender == sent.Sender &&
+			(other.Message.SendOrder > sent.SendOrder || c.timeline.GetDiskGeneration(sent.Sender, other.Message.SubmittedAt) != generation)
+	})
+}
+
+// hasLostEarlierMessage reports whether a lost disk had an earlier message of the sender of delivery, at least minBlockedTime old, that
+// the list of the present disk has not passed.
+func (c *checker) hasLostEarlierMessage(delivery *history.Delivery, earlier []*history.Delivery) bool {
+	sent, generation := delivery.Message, c.timeline.GetDiskGeneration(delivery.Recipient, delivery.Time)
+	var lost, listed *history.Message // the latest of each
+	for _, other := range earlier {
+		switch previous := other.Message; {
+		case other.Recipient != delivery.Recipient || previous.Sender != sent.Sender || previous.SendOrder >= sent.SendOrder:
+		case c.timeline.GetDiskGeneration(other.Recipient, other.Time) == generation:
+			if other.Flag == "" && (listed == nil || previous.SendOrder > listed.SendOrder) {
+				listed = previous
+			}
+		case previous.SubmittedAt <= delivery.Time-minBlockedTime && (lost == nil || previous.SendOrder > lost.SendOrder):
+			lost = previous
+		}
+	}
+	return lost != nil && (listed == nil || listed.SendOrder < lost.SendOrder)
 }
 
 // checkEarlyIsListed requires that the ordered list has sent in the end, unless it cannot have its predecessors.

@@ -73,6 +73,8 @@ type Event struct {
 	WasEarly   bool          `json:"was_early,omitempty"` // of the delivery with which an early one joins the list
 	RepeatOf   string        `json:"repeat_of,omitempty"` // the mayday that a delivery beside the list repeats
 
+	MayBeRepeat bool `json:"maybe_repeat,omitempty"` // of a delivery that a lost disk may have had
+
 	Attachment string `json:"attachment,omitempty"`
 	// Attachments holds the thumbnail and the crops of a submitted report. Its SizeBytes includes them.
 	Attachments []string `json:"attachments,omitempty"`

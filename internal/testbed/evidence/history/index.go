@@ -145,6 +145,7 @@ type Delivery struct {
 	Time              Micros
 	IsFinding         bool // a survivor report at a command post
 	WasEarly          bool
+	MayBeRepeat       bool
 	Flag              string
 }
 
@@ -270,7 +271,7 @@ func (x *Index) addMessageEvent(event Event) bool {
 		}
 	default:
 		delivery := &Delivery{Message: record, Recipient: event.Handheld, Sender: event.Sender, Digest: event.Digest, Time: event.Time, IsFinding: event.Report,
-			Flag: event.Flag, WasEarly: event.WasEarly}
+			Flag: event.Flag, WasEarly: event.WasEarly, MayBeRepeat: event.MayBeRepeat}
 		record.addDelivery(delivery)
 		x.Deliveries = append(x.Deliveries, delivery)
 	}

@@ -285,7 +285,7 @@ func (d *Driver) ObserveDelivery(delivery message.Delivery) {
 	d.recordEvent(history.Event{
 		Kind: history.MessageDelivered, Message: delivery.ID.String(), Sender: delivery.ID.Sender.ID,
 		Digest: getDigest(delivery.Body), Cursor: delivery.Cursor, Report: isFinding, Flag: string(delivery.Flag), WasEarly: delivery.WasEarly,
-		RepeatOf: getRepeatedID(delivery),
+		RepeatOf: getRepeatedID(delivery), MayBeRepeat: delivery.MayBeRepeat,
 	}, d.Now())
 	if isFinding {
 		d.openFinding(delivery)

@@ -1,0 +1,122 @@
+package message
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
+	"github.com/vuhara/swarmnet/internal/testbed/simulator/virtual"
+)
+
+func TestFirstDeliveryAfterALostDiskIsInTheList(t *testing.T) {
+	for _, recipientIndexes := range [][]int{{1}, nil} {
+		s := newSwarm(t, 1, 2, 2)
+		s.waitForRun(1)
+		s.handhelds[1].Crash()
+		s.Run(25 * time.Second)
+		s.waitForState(s.sendText(0, "order", recipientIndexes...), Stored)
+		s.handhelds[0].Crash()
+		s.isReachable = func(id mesh.NodeID) bool { return id != mesh.HandheldID(0) }
+		s.Run(5 * time.Second)
+		s.restartHandheld(1, virtual.NewDisk())
+		s.waitUntilIdle()
+		require.Equal(t, []string{"order"}, s.readBodies(1))
+	}
+}
+
+// No holder learns of the first delivery, so each has the same state as after a message to a handheld that is switched off.
+func TestRepeatWhoseReceiptWasLostWithTheDiskIsLabelled(t *testing.T) {
+	for restartCount := range 2 {
+		s := newSwarm(t, 1, 3, 2)
+		s.Run(time.Second)
+		s.Filter = func(d harness.Datagram) bool { return d.Origin.ID != mesh.HandheldID(1) }
+		s.waitForState(s.sendText(0, "first", 1), Stored)
+		s.waitUntil("the recipient has it", func() bool { return len(s.readBodies(1)) > 0 })
+		s.Filter = func(d harness.Datagram) bool { return getKind(d) != kindDeliver }
+		s.restartHandheld(1, virtual.NewDisk())
+		for range restartCount {
+			s.Run(time.Second)
+			s.restartHandheld(1, nil)
+		}
+		s.Filter = nil
+		s.waitUntilIdle()
+		s.waitForState(s.sendText(0, "second", 1), Delivered)
+		require.Equal(t, [][]any{{"first", Flag(""), true, restartCount == 0}, {"second", Flag(""), false, false}}, s.describeEntries())
+	}
+}
+
+// The lost disk has listed a later message. No node remembers that, but the holders of the earlier one have seen the lost disk's run.
+func TestMessageThatOnlyALostDiskHasPassedIsLabelled(t *testing.T) {
+	s := newSwarm(t, 1, 4, 2)
+	s.Run(time.Second)
+	s.storeOutOfReach(1)
+	s.restartHandheld(0, virtual.NewDisk())
+	s.sendText(0, "later", 1)
+	s.connectThroughOtherDrones()
+	require.Equal(t, []string{"later"}, s.readBodies(1))
+	s.restartDrone(2, virtual.NewDisk())
+	s.restartDrone(3, virtual.NewDisk())
+	s.restartHandheld(1, virtual.NewDisk())
+	s.ConnectAll()
+	s.waitUntilIdle()
+	require.Equal(t, [][]any{{"0", Flag(""), true, true}}, s.describeEntries())
+}
+
+// Links fail in one direction, nodes restart and drones are isolated, before and after the recipient loses its disk. Its drones have seen its run.
+func TestRandomDiskLossesLabelEveryRepeatAndListEveryFirstDelivery(t *testing.T) {
+	for seed := range uint64(40) {
+		s, random := newSwarm(t, seed, 4, 2), rand.New(rand.NewPCG(seed, 629))
+		var ids []ID
+		applyFaults := func() {
+			for range 8 {
+				switch random.IntN(8) {
+				case 0:
+					s.Filter = func(d harness.Datagram) bool { return d.Origin.ID != mesh.HandheldID(1) }
+				case 1:
+					s.Isolate(mesh.DroneID(random.IntN(len(s.drones))))
+				case 2:
+					s.Isolate(mesh.HandheldID(random.IntN(2)))
+				case 3:
+					s.restartHandheld(random.IntN(2), nil)
+				case 4:
+					s.restartDrone(random.IntN(len(s.drones)), nil)
+				default:
+					request := buildRequest(fmt.Sprint(len(ids)), [][]int{{1}, {1}, nil}[random.IntN(3)]...)
+					request.Urgent = random.IntN(4) == 0
+					ids = append(ids, s.sendRequest(0, request))
+				}
+				s.Run(time.Duration(50+random.IntN(3000)) * time.Millisecond)
+			}
+		}
+		s.Run(time.Second)
+		applyFaults()
+		s.handhelds[1].Crash()
+		s.restartHandheld(1, nil) // an entry can be synced before the endpoint shows it
+		lostEntries := map[ID]bool{}
+		for _, entry := range s.handhelds[1].ReadInbox(0, 100) {
+			lostEntries[entry.ID] = true
+		}
+		s.Filter = nil
+		s.restartHandheld(1, virtual.NewDisk())
+		s.ConnectAll()
+		s.waitUntil("the loss is known", s.handhelds[1].receiver.hasLostDisk)
+		s.Run(100 * time.Millisecond)
+		applyFaults()
+		s.Filter = nil
+		s.ConnectAll()
+		s.waitUntilIdle()
+		listed := map[ID]bool{}
+		for _, entry := range s.handhelds[1].ReadInbox(0, 100) {
+			listed[entry.ID] = listed[entry.ID] || entry.Flag == ""
+			require.False(t, lostEntries[entry.ID] && !entry.MayBeRepeat && entry.Flag != FlagMaybeRepeat, "seed %d: %s is a repeat without a label", seed, entry.Body)
+		}
+		for index, id := range ids {
+			require.True(t, lostEntries[id] || listed[id], "seed %d: no disk has listed message %d", seed, index)
+		}
+	}
+}
