@@ -28,7 +28,9 @@ A first attempt at the third rule was undone, because two tests expected the fir
 **Fix** (`message/inbox_loss.go`). A message that is in order leaves the list only for a drone's receipt of the lost disk. After a known loss, every message has the label unless its age proves that it is younger than the disk.
 The knowledge of the loss is stored, so it outlasts a restart. The trials `maybe_repeat` and `stale_carrier` lost their sleeps of 15 s.
 
-**Wrong guess.** I took an exact age for proof. It omits the time on the links, and the new oracle found repeats without a label in 4 random trials, after a restore within milliseconds of a delivery. In the first 10 s of a run, `sent_at` now decides too.
+**Wrong guess.** I took an exact age for proof. It omits the time on the links, and the new oracle found repeats without a label in 4 random trials, after a restore within milliseconds of a delivery. In the first minute of a run, `sent_at` now decides too.
+The stricter check of order found the same mistake in the list (seed 2100348): a datagram that was 3 s late made a repeat from the sender's earlier run seem younger than its next message. Within a minute, the runs' counters now decide.
+The messages of a sender's image that was put back by hand, and whose counter no drone raises, can therefore be `late` for that minute.
 
 **The order across two disks** (seeds 1103110 and 1106663 on 843f9177). The lost disk had listed a later message, and every drone with its receipt was wiped. The new disk has the same state if the lost one had nothing, so `late` would again take
 first deliveries out of the list. The earlier message now has the label. Both seeds already passed by chance, so `TestMessageThatOnlyALostDiskHasPassedIsLabelled` has the case.

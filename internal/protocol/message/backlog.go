@@ -162,7 +162,15 @@ func (s *sender) loadPage(queue *backlog) {
 			end = min(end, sequence-1)
 			break
 		}
-		if m := cmp.Or(s.outbox.open.Get(sequence), s.outbox.finished.Get(sequence), decodeSent(record.Value)); queue.contains(m) {
+		m := cmp.Or(s.outbox.open.Get(sequence), s.outbox.finished.Get(sequence), decodeSent(record.Value))
+		if isOversized := queue.contains(m) && m.isOversizedForBacklog(); isOversized && !containsID(m.getSyncedProgress().abandoned, queue.recipient) {
+			if len(queue.page) == 0 {
+				s.rejectInBacklog(m, queue)
+				return
+			}
+			end = sequence - 1
+			break
+		} else if queue.contains(m) && !isOversized {
 			origin := provenance{createdBy: s.Clock.Now(), isAgeExact: m.run.Nonce == s.Run.Nonce} // no other run has sent anything since
 			if !origin.isAgeExact {
 				origin = s.getRecoveredProvenance()

@@ -13,9 +13,6 @@ import (
 // diskLossKey holds diskLoss.resumedAt.
 const diskLossKey = "m/D"
 
-// maxTransitTime is what an exact age may lack: it counts the time on a message's holders, but not on the links between them.
-const maxTransitTime = 10 * time.Second
-
 // diskLoss is the evidence that the handheld has had entries which its disk lacks.
 type diskLoss struct {
 	origin         diskOrigin

@@ -3,6 +3,7 @@ package message
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -119,4 +120,26 @@ func TestRandomDiskLossesLabelEveryRepeatAndListEveryFirstDelivery(t *testing.T)
 			require.True(t, lostEntries[id] || listed[id], "seed %d: no disk has listed message %d", seed, index)
 		}
 	}
+}
+
+// The datagram has the age that its message had when it was sent, so that seems younger than the message of the sender's next run.
+func TestDelayedDeliveryOfAnEarlierRunIsNotListedAfterALaterMessage(t *testing.T) {
+	s := newSwarm(t, 1, 2, 2)
+	s.Run(time.Second)
+	var delayed harness.Datagram
+	s.Filter = func(d harness.Datagram) bool {
+		if getKind(d) == kindDeliver {
+			delayed, delayed.Payload = d, slices.Clone(d.Payload)
+		}
+		return true
+	}
+	s.waitForState(s.sendText(0, "first", 1), Delivered)
+	s.Filter = nil
+	s.restartHandheld(0, nil)
+	s.restartHandheld(1, virtual.NewDisk())
+	s.waitForState(s.sendText(0, "second", 1), Delivered)
+	s.Run(15 * time.Second)
+	s.handhelds[1].handleDatagram(delayed.Origin, delayed.Payload)
+	s.Run(5 * time.Second)
+	require.Equal(t, [][]any{{"second", Flag(""), false, false}, {"first", FlagLate, true, false}}, s.describeEntries())
 }

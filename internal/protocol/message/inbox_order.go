@@ -131,6 +131,8 @@ func (b *inbox) isBehindList(delivery *Delivery, origin provenance) bool {
 		return false
 	case run.Nonce == latest.run.Nonce:
 		return delivery.ID.Sequence < latest.sequence
+	case run.lineage == latest.run.lineage && run.Counter < latest.run.Counter && origin.createdBy < latest.createdBy+maxTransitTime:
+		return true // a delayed datagram is likelier than an image whose counter no drone has raised
 	case isYounger && origin.isAgeExact:
 		return false
 	case run.lineage == latest.run.lineage || run == senderRun{}:

@@ -10,6 +10,9 @@ import (
 // maxOfferAge is the age of a message that its holder has read from its disk.
 const maxOfferAge = 365 * 24 * time.Hour
 
+// maxTransitTime is what an exact age may lack: it counts the time on a message's holders, but not on the links between them.
+const maxTransitTime = time.Minute
+
 // offer is what a holder knows of a message's past, and of the swarm's delays. The past matters only after a handheld has lost its disk, and then selects a Flag.
 // It never makes a recipient drop a message.
 type offer struct {

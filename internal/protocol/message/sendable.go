@@ -142,15 +142,39 @@ func (s *sender) rejectUnsendable(m *outgoing) {
 		}
 	}
 	slices.Sort(m.abandoned)
+	s.sendUnsendableNotice(m)
+	s.finishMessage(m)
+	for _, recipient := range m.recipients {
+		s.resumeBacklog(streamKey{m.lane, recipient})
+	}
+}
+
+// isOversizedForBacklog reports whether m, which has ended for its other recipients, exceeds an envelope.
+func (m *outgoing) isOversizedForBacklog() bool {
+	return m.state.IsFinal() && len(m.Body)+len(m.Event) > maxVariableBytes
+}
+
+// rejectInBacklog gives up m for the recipient of queue. The next page passes m once that is synced, and so is the notice.
+func (s *sender) rejectInBacklog(m *outgoing, queue *backlog) {
+	if s.outbox.finished.Has(m.id.Sequence) {
+		s.schedulePage(queue)
+		return
+	}
+	s.Counters["message_unsendable"]++
+	s.outbox.beginChange(m)
+	m.state, m.isUnsendable, m.abandoned = Rejected, true, slices.Sorted(slices.Values(append(m.abandoned, queue.recipient)))
+	s.sendUnsendableNotice(m)
+	s.outbox.finished.Set(m.id.Sequence, m)
+	s.outbox.archiveMessage(m)
+	s.schedulePage(queue)
+}
+
+func (s *sender) sendUnsendableNotice(m *outgoing) {
 	if len(m.abandoned) > 0 && !m.isRepeat() {
 		status := s.outbox.getStatus(m)
 		status.IsUnsendable = true // the status shows only what is synced
 		if notice, isNeeded := s.buildLossNotice(status, m.abandoned[0]); isNeeded {
 			s.sendNotice(notice)
 		}
-	}
-	s.finishMessage(m)
-	for _, recipient := range m.recipients {
-		s.resumeBacklog(streamKey{m.lane, recipient})
 	}
 }

@@ -98,6 +98,27 @@ func TestOversizedMessageOfAnEarlierReleaseIsRejectedAndBlocksNothing(t *testing
 	require.Equal(t, []string{formatLossNotice(status.ID, mesh.HandheldID(1))}, s.readBodies(0))
 }
 
+// The message has no other recipient, so only the backlog holds it.
+func TestOversizedMessageOfAnEarlierReleaseBlocksNoBacklog(t *testing.T) {
+	s := newSwarm(t, 1, 2, 2)
+	sender, recipients := mesh.Peer{ID: mesh.HandheldID(0), Incarnation: 7}, []mesh.NodeID{mesh.HandheldID(1)}
+	for index, content := range []Content{{Body: []byte("earlier")}, {Body: []byte("oversized"), Event: make([]byte, mesh.MaxPayloadBytes)}, {Body: []byte("later")}} {
+		m := &outgoing{progress: progress{id: ID{sender, uint64(index + 1)}, state: Delivered}, Request: Request{Content: content}, sentAt: time.UnixMilli(1)}
+		m.starts.common = uint64(index)
+		m.setRecipients(recipients, recipients)
+		s.handhelds[0].Store.Write(nil, store.Operation{Key: formatKey(sentPrefix, m.id.Sequence), Value: m.encode(), Archive: true})
+	}
+	s.handhelds[0].Store.Write(nil, (&backlog{streamKey: streamKey{recipient: recipients[0]}, lastSequence: 3}).encode())
+	s.Run(2 * time.Second)
+	s.restartHandheld(0, nil)
+	s.waitUntilIdle()
+	s.restartHandheld(0, nil)
+	status := s.getStatus(ID{sender, 2})
+	require.Equal(t, []any{Rejected, true, recipients}, []any{status.State, status.IsUnsendable, status.Undelivered})
+	require.Equal(t, []string{"earlier", "later"}, s.readBodies(1))
+	require.Equal(t, []string{formatLossNotice(status.ID, recipients[0])}, s.readBodies(0))
+}
+
 func TestCameraCannotSendToAllHands(t *testing.T) {
 	s := newSwarm(t, 1, 2, 2)
 	keyring, err := s.drones[0].keyring.NewCameraKeyring()
