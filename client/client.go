@@ -66,10 +66,11 @@ type call struct {
 	path           string
 	query          url.Values
 	body           []byte
-	form           *form  // replaces body if it is not nil
-	value          any    // encoded as a JSON body if it is not nil
-	idempotencyKey string // generated for a POST if empty
-	mayScan        bool   // the handheld may answer only after a scan
+	form           *form             // replaces body if it is not nil
+	value          any               // encoded as a JSON body if it is not nil
+	idempotencyKey string            // generated for a POST if empty
+	mayScan        bool              // the handheld may answer only after a scan
+	handleHeader   func(http.Header) // gets the header of a 2xx response, unless it is nil
 }
 
 // requestBytes performs call and returns the body of its response. It repeats the request while the API is
@@ -93,7 +94,7 @@ func (c *Client) requestBytes(ctx context.Context, call call) ([]byte, error) {
 			return nil, err
 		}
 		startTime := time.Now()
-		body, isTransient, err := c.sendRequest(request, call.mayScan)
+		body, isTransient, err := c.sendRequest(request, call)
 		if err != nil && ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
@@ -123,8 +124,8 @@ func (c *Client) requestBytes(ctx context.Context, call call) ([]byte, error) {
 func NewIdempotencyKey() string { return fmt.Sprintf("%x-%s", time.Now().UnixMilli(), rand.Text()) }
 
 // sendRequest makes one attempt, and returns the body of a 2xx response.
-func (c *Client) sendRequest(request *http.Request, mayScan bool) (body []byte, isTransient bool, err error) {
-	response, err := c.httpClients[transportKind{mayScan, request.ContentLength > maxBufferedBodyBytes}].Do(request)
+func (c *Client) sendRequest(request *http.Request, call call) (body []byte, isTransient bool, err error) {
+	response, err := c.httpClients[transportKind{call.mayScan, request.ContentLength > maxBufferedBodyBytes}].Do(request)
 	if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted {
 		return nil, false, fmt.Errorf("%w at %s: expected the certificate that the handheld serves at /certificate.crt: %w", ErrUnreachable, c.endpoint.URL, errors.Unwrap(err))
 	} else if err != nil {
@@ -134,6 +135,9 @@ func (c *Client) sendRequest(request *http.Request, mayScan bool) (body []byte, 
 	if response.StatusCode/100 != 2 {
 		problem := readProblem(response)
 		return nil, problem.Code == "unavailable", problem
+	}
+	if call.handleHeader != nil {
+		call.handleHeader(response.Header)
 	}
 	body, err = io.ReadAll(response.Body)
 	if err != nil {

@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"net/http"
 	"net/url"
+	"time"
 )
 
 // DefaultHandheld names the first handheld of a process.
@@ -112,6 +114,15 @@ func (h *Handheld) GetClient() *Client { return h.client }
 // GetStatus returns the handheld's position, coverage and backlog.
 func (h *Handheld) GetStatus(ctx context.Context) (Status, error) {
 	return requestJSON[Status](ctx, h.client, call{path: h.path})
+}
+
+// GetTime returns the time of the handheld's clock, rounded down to a second.
+func (h *Handheld) GetTime(ctx context.Context) (time.Time, error) {
+	var date string
+	if _, err := h.client.requestBytes(ctx, call{path: h.path, handleHeader: func(header http.Header) { date = header.Get("Date") }}); err != nil {
+		return time.Time{}, err
+	}
+	return http.ParseTime(date)
 }
 
 // ListPositions returns the positions of the handheld's team or, on a command post, of everybody.

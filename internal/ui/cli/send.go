@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -20,9 +19,6 @@ import (
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 )
 
-// maydayOutageTimeout is about the time for which Linux repeats a SYN packet.
-const maydayOutageTimeout = 2 * time.Minute
-
 var awaitableStates = []string{string(client.MessageQueued), string(client.MessageStored), string(client.MessageDelivered)}
 
 type sendOptions struct {
@@ -31,6 +27,7 @@ type sendOptions struct {
 	isMayday, isMaydayCancel bool
 	until, photoPath         string
 	timeout                  time.Duration
+	hadOutage                bool
 }
 
 func newSendCommand() *cobra.Command {
@@ -69,6 +66,7 @@ func (o *sendOptions) runCommand(command *cobra.Command, arguments []string) err
 	if err := o.checkUsage(arguments); err != nil {
 		return WrapUsageError(command, err)
 	}
+	startTime := time.Now()
 	handheld, err := callThroughOutage(o, command, func() (*client.Handheld, error) { return o.connectToHandheld(command.Context()) })
 	if err != nil {
 		return err
@@ -85,7 +83,14 @@ func (o *sendOptions) runCommand(command *cobra.Command, arguments []string) err
 	}
 	var queued []client.Message
 	for _, request := range requests {
-		sent, err := callThroughOutage(o, command, func() (client.Message, error) { return handheld.SendMessage(command.Context(), request) })
+		sent, err := callThroughOutage(o, command, func() (client.Message, error) {
+			if o.isMaydayCancel && o.hadOutage {
+				if err := limitCancellation(command, handheld, &request, startTime); err != nil {
+					return client.Message{}, err
+				}
+			}
+			return handheld.SendMessage(command.Context(), request)
+		})
 		if mayday, isMayday := request.Decode().(*client.Mayday); isMayday && isKeyConflict(err) && (o.isMayday || o.isMaydayCancel) {
 			sent, err = repeatMayday(command.Context(), handheld, request, *mayday, err)
 		}
@@ -100,22 +105,6 @@ func (o *sendOptions) runCommand(command *cobra.Command, arguments []string) err
 		err = cmp.Or(err, printResult(&o.commonOptions, command.OutOrStdout(), sent, formatMessage), waitErr, getMessageError(sent))
 	}
 	return err
-}
-
-// callThroughOutage returns the result of call. For a mayday or its cancellation, it repeats call for up to
-// maydayOutageTimeout while the packets to the handheld are lost.
-func callThroughOutage[T any](o *sendOptions, command *cobra.Command, call func() (T, error)) (T, error) {
-	deadline := time.Now().Add(maydayOutageTimeout)
-	for isRetry := false; ; isRetry = true {
-		result, err := call()
-		networkErr, isNetworkError := errors.AsType[*net.OpError](err)
-		if !o.isMayday && !o.isMaydayCancel || !isNetworkError || !networkErr.Timeout() || command.Context().Err() != nil || time.Now().After(deadline) {
-			return result, err
-		}
-		if !isRetry {
-			command.PrintErrf("warning: the handheld has NOT confirmed the message; retrying for %v: %s\n", maydayOutageTimeout, escapeText(err.Error()))
-		}
-	}
 }
 
 func (o *sendOptions) checkUsage(arguments []string) error {
