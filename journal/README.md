@@ -603,3 +603,5 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [A recording without three H.264 frames read "no person detected"](bugs/bug-video-dropped-frames-in-a-file.md)
 - [A new person's callsign took the address of a revoked handheld](bugs/bug-callsign-takes-a-revoked-id.md)
 - [With the default settings, a frozen stream cleared ground](bugs/bug-frozen-stream-with-an-unknown-delay.md)
+- [Large closures hid a new mayday from the console](bugs/bug-closures-hide-a-mayday.md)
+- [A phone that was paired again had no alert for its mayday](bugs/bug-paired-again-phone-lacks-its-mayday.md)

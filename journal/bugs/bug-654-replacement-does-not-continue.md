@@ -39,3 +39,6 @@ The author of an imported marker or urgent text stores one copy for each rescuer
 - A cancellation from a blank disk under the *same* ID is lost if the handheld restarts before the repair. [No rule is right in every history](../intents-after-a-lost-disk.md), and the open mayday is the safe side.
 - A `backup` is lost if its author is lost too, or if the disk fails before the two have compared their logs.
 - The owner of a replacement who has moved over 30 m since the loss is followed only after a new mayday.
+
+**A resent report with pictures had no label,** as a later independent test of the operator's tools showed, so a withdrawn report read as new. Its new pictures need a new event, which replaced the field that had the label.
+Signing now keeps the label. `service.TestResentReportWithPicturesNamesItsOriginal` fails without that.

@@ -21,13 +21,13 @@ That lasts until `swarmnet publish` if a diverged mission directory has left a m
 ## A mayday that outruns its key
 
 An independent test of the core showed that a post which lacked both epochs never got a `stored` mayday: the first bulletin of epoch 2 drops the table of epoch 1, with whose key the handheld still seals.
-The same happened after one revocation, if the sender left a partition once its mayday was `stored`, before the table had crossed. My first fix covered only the superseded table.
+The same happened after one revocation, if the sender left a partition once its mayday was `stored`, before the table had crossed. With 16,700 handhelds, the broadcasts reached a post with a high ID only after 10 to 17 s, as a test of the operator's tools showed. My first fixes covered only the case at hand.
 
 | Option | Result |
 |---|---|
 | Seal with epoch 0 meanwhile | Every handheld that was ever revoked could read all messages to all hands for seconds after each revocation |
 | Keep and pass on the earlier table | Each node is in that state during an ordinary revocation, and a table has 48 KB. An earlier release ignores it, so a comparison would never end |
-| **Repeat the mayday to the posts** | Kept. The repeat is a direct message, which each pair's key seals, and incidents already merge it with its original. It is sent unless a linked drone has confirmed the table, so it costs one message for each mayday without coverage or within 30 s of a bulletin, in a mission with a revocation |
+| **Repeat the mayday to the posts** | Kept. The repeat is a direct message, which each pair's key seals, and incidents already merge it with its original. It is sent in the first minute of a key, and unless a linked drone has confirmed the table. So it costs one message for each mayday without coverage, or soon after a bulletin or a start, in a mission with a revocation |
 
 `bulletin.TestMaydayReachesAPostThatLacksItsGroupKey` fails without it.
 

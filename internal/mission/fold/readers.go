@@ -74,10 +74,18 @@ func (f *folder) wasAddressedInTeam(root *event.Record, team event.Scope) bool {
 	})
 }
 
-// ListTeamDependents returns the roots among records whose readers may change if this handheld moves to another team.
+// ListTeamDependents returns the roots among records whose readers may change if this handheld moves to another team, or pairs a phone.
 func ListTeamDependents(view Viewpoint, records []*event.Record) (ids []message.ID) {
+	isOwnPhone := func(scope event.Scope) bool {
+		return scope.Kind == event.ScopePerson && scope.Handheld == view.Self && scope.Name != ""
+	}
+	for _, root := range records {
+		if root.Kind == event.KindMayday && root.GetAuthor() != view.Self && slices.ContainsFunc(root.Scopes, isOwnPhone) { // the owner may stand in for that phone
+			ids = append(ids, root.ID)
+		}
+	}
 	if slices.Contains(view.Membership.Past, event.Posts) && !slices.ContainsFunc(records, func(record *event.Record) bool { return !event.IncludesPosts(record.Scopes) }) {
-		return nil
+		return ids
 	}
 	view.Membership.Present = slices.DeleteFunc(slices.Clone(view.Membership.Present), isTeamScope)
 	moved, unassigned := newFolder(view, records), folder{Viewpoint: view} // the readers without the assignees decide which sightings may merge

@@ -121,7 +121,8 @@ type Log struct {
 
 	// The remaining fields belong to the goroutine of Run.
 	viewpoint    fold.Viewpoint
-	foldedScopes []event.Scope  // the Membership.Past of the last refoldTeamDependents, or nil after a refold with another
+	readerScopes []event.Scope  // the Membership.Past of viewpoint, and the paired phones
+	foldedScopes []event.Scope  // the readerScopes of the last refoldTeamDependents, or nil after a refold with another
 	copiedRoster *roster.Roster // with which copyOwnMaydays last succeeded
 	shownCursor  uint64         // at least the highest fold.Incident.Cursor that a query can have returned
 	writeErr     error
@@ -239,9 +240,7 @@ func (l *Log) followChanges(ctx context.Context) {
 func (l *Log) shouldYield(startedAt time.Time) bool {
 	l.changes.mutex.Lock()
 	defer l.changes.mutex.Unlock()
-	return time.Since(startedAt) > writeDelay && slices.ContainsFunc(l.changes.urgent, func(change replica.Change) bool {
-		return change.Record != nil && (change.Record.Kind == event.KindMayday || change.Record.Kind == event.KindMessage)
-	})
+	return time.Since(startedAt) > writeDelay && slices.ContainsFunc(l.changes.urgent, isEmergency)
 }
 
 // copyOwnMaydays acts once for each roster, on the latest mayday of each open incident of this handheld.
@@ -287,10 +286,13 @@ func (l *Log) foldChanges(ctx context.Context) error {
 	dueUrgentCount, dueCount := len(q.urgent), len(q.bulk)
 	q.mutex.Unlock()
 	for foldedCount := 0; err == nil; {
+		if dueUrgentCount, err = l.foldQueuedEmergencies(ctx, dueUrgentCount); err != nil {
+			break
+		}
 		q.mutex.Lock()
 		known := q.urgent
-		urgentCount := min(len(q.urgent), maxFoldedCount)
-		bulkCount := min(len(q.bulk), maxFoldedCount-urgentCount)
+		urgentCount, urgentCost := measureBatch(q.urgent, maxFoldedCount)
+		bulkCount, bulkCost := measureBatch(q.bulk, maxFoldedCount-urgentCost)
 		batch, hasMore := slices.Concat(q.urgent[:urgentCount], q.bulk[:bulkCount]), q.hasStoredChanges
 		q.mutex.Unlock()
 		if len(batch) == 0 || dueUrgentCount <= 0 && (dueCount <= 0 || foldedCount >= 4*maxFoldedCount) {
@@ -306,7 +308,7 @@ func (l *Log) foldChanges(ctx context.Context) error {
 		if folded, err = l.foldOrPostpone(ctx, batch); err == nil {
 			remaining := l.removeFolded(known[urgentCount:], folded)
 			q.mutex.Lock()
-			q.urgent, q.bulk, foldedCount = append(remaining, q.urgent[len(known):]...), q.bulk[bulkCount:], foldedCount+len(batch)
+			q.urgent, q.bulk, foldedCount = append(remaining, q.urgent[len(known):]...), q.bulk[bulkCount:], foldedCount+urgentCost+bulkCost
 			dueUrgentCount, dueCount = min(dueUrgentCount-urgentCount, len(remaining)), dueCount-bulkCount
 			q.mutex.Unlock()
 		}

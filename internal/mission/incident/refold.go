@@ -41,7 +41,12 @@ type refold struct {
 func (l *Log) refreshViewpoint() {
 	if contacts := l.handheld.GetRoster(); l.viewpoint.Roster != contacts {
 		l.viewpoint = fold.NewViewpoint(contacts, l.handheld.GetContact().ID)
-		l.viewpoint.ResolvePhone = l.resolvePhone
+		l.viewpoint.ResolvePhone, l.readerScopes = l.resolvePhone, append([]event.Scope{}, l.viewpoint.Membership.Past...)
+		for _, phone := range contacts.Phones {
+			if phone.ID == l.viewpoint.Self {
+				l.readerScopes = append(l.readerScopes, event.NewPersonScope(phone.ID, phone.Phone))
+			}
+		}
 	}
 }
 
@@ -55,7 +60,7 @@ func (l *Log) resolvePhone(root *event.Record, phone string) string {
 }
 
 func (l *Log) beginRefold(ctx context.Context) *refold {
-	if l.refreshViewpoint(); !slices.Equal(l.foldedScopes, l.viewpoint.Membership.Past) { // a later move may restore those scopes, but not the readers
+	if l.refreshViewpoint(); !slices.Equal(l.foldedScopes, l.readerScopes) { // a later move may restore those scopes, but not the readers
 		l.foldedScopes = nil
 	}
 	return &refold{
@@ -87,7 +92,7 @@ func (l *Log) finishChange(change replica.Change) {
 	}
 }
 
-// refoldTeamDependents runs after the start and after each move to another team, which may change the readers of stored roots.
+// refoldTeamDependents runs after the start and after each move to another team and each change of the paired phones, which may change the readers of stored roots.
 func (l *Log) refoldTeamDependents(ctx context.Context) error {
 	r := l.beginRefold(ctx)
 	if l.foldedScopes != nil {
@@ -102,7 +107,7 @@ func (l *Log) refoldTeamDependents(ctx context.Context) error {
 		err = r.run()
 	}
 	if err == nil && l.writeErr == nil {
-		l.foldedScopes = append([]event.Scope{}, r.viewpoint.Membership.Past...)
+		l.foldedScopes = l.readerScopes
 	}
 	return err
 }

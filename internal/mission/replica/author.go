@@ -263,6 +263,9 @@ func (r *Replica) signEvent(e event.Event, request message.Request, options Opti
 	record := event.Sign(e, body, r.config.Signer)
 	record.ReceivedAt, record.Origin, record.IsAddressed = record.SentAt, options.Origin, true
 	encoded := event.AppendRecord(nil, record, false)
+	if original, isCopy := event.FindOriginal(request.Content); isCopy {
+		encoded = event.MarkAsCopy(message.Content{Event: encoded}, original).Event
+	}
 	if excessBytes := len(encoded) - maxBytes; excessBytes > 0 {
 		return nil, nil, message.NewOversizeError(excessBytes)
 	}

@@ -71,6 +71,8 @@ type Change struct {
 	Key    string
 	ID     message.ID
 	IsBulk bool
+	// NameCount is the length of the event's Names, which the work of folding it grows with.
+	NameCount int
 	// Record is nil for a bulk event, and for a change of an earlier run. It must not be modified.
 	Record *event.Record
 	// IsUnapplied is set if the replica lacks Record because a read has failed. A further change follows once it has it.
@@ -81,7 +83,9 @@ type Change struct {
 func ParseChange(key string) Change {
 	fields := strings.Split(key, "/")
 	id, _ := message.ParseID(fields[len(fields)-1]) // an invalid ID names no event
-	return Change{Key: key, ID: id, IsBulk: strings.HasPrefix(key, ChangePrefix+"true")}
+	change := Change{Key: key, ID: id, IsBulk: strings.HasPrefix(key, ChangePrefix+"true")}
+	_, _ = fmt.Sscanf(fields[max(0, len(fields)-2)], "n%d", &change.NameCount) // the keys of format 5 lack it
+	return change
 }
 
 // Status is a snapshot of a replica.
@@ -298,11 +302,11 @@ func (r *Replica) commit(t *transaction) {
 	}
 	for _, step := range t.news {
 		r.changeCount++
-		change := Change{ID: step.record.ID, IsBulk: step.record.Has(event.Bulk) && !step.isOwn}
+		change := Change{ID: step.record.ID, IsBulk: step.record.Has(event.Bulk) && !step.isOwn, NameCount: len(step.record.Names)}
 		if stored := t.events[change.ID]; stored != nil && !stored.Has(event.Bulk) {
 			change.Record = stored.Record
 		}
-		change.Key = fmt.Sprintf("%s%t/%x/%08x/%s", ChangePrefix, change.IsBulk, uint64(r.config.Environment.Self.Incarnation), r.changeCount, change.ID)
+		change.Key = fmt.Sprintf("%s%t/%x/%08x/n%d/%s", ChangePrefix, change.IsBulk, uint64(r.config.Environment.Self.Incarnation), r.changeCount, change.NameCount, change.ID)
 		r.unwritten.Set(change.Key, store.Operation{Key: change.Key, Value: []byte{}, Archive: true})
 		r.reportChange(change)
 		r.config.Environment.Counters["mission_events"]++

@@ -41,6 +41,8 @@ const (
 	maxConfirmationCount = 4096
 	// groupKeyTimeout is how long a handheld's own key bulletin may lag behind those of others before that is a fault.
 	groupKeyTimeout = 10 * time.Second
+	// keySpreadTime exceeds the broadcasts of a table for 16,700 handhelds on a busy channel.
+	keySpreadTime = time.Minute
 )
 
 // Neighborhood is the part of link.Layer that a Replicator uses.
@@ -69,6 +71,7 @@ type Replicator struct {
 	// entries parallels the keyring's GetBulletins, and keyEntries its key bulletins.
 	entries, keyEntries []entry
 	keyEpoch            int
+	keyEpochTime        time.Duration // when this run learned of keyEpoch
 	items               *setsync.MemorySet
 	byItem              map[setsync.Item]entry
 	version             uint64 // counts the changes of items
@@ -168,12 +171,12 @@ func (r *Replicator) Tick() {
 	r.syncer.Tick()
 }
 
-// MayDronesLackSealingKey reports whether no linked drone is known to have the table of the group key with which this handheld seals.
-// Drones could then store a message that its recipients cannot open.
+// MayDronesLackSealingKey reports whether no linked drone is known to have the table of the group key with which this handheld seals,
+// or that table may still be spreading. Drones could then store a message that its recipients cannot open.
 func (r *Replicator) MayDronesLackSealingKey() bool {
 	r.addNewEntries()
 	epoch := r.config.Keyring.GetSealingEpoch()
-	return epoch > 0 && (epoch < r.keyEpoch || !slices.ContainsFunc(r.config.Links.GetNeighbors(), func(neighbor *link.Neighbor) bool {
+	return epoch > 0 && (epoch < r.keyEpoch || r.config.Environment.Clock.Now()-r.keyEpochTime < keySpreadTime || !slices.ContainsFunc(r.config.Links.GetNeighbors(), func(neighbor *link.Neighbor) bool {
 		return neighbor.Peer.ID.IsDrone() && r.confirmed.Get(neighbor.Peer) == r.version
 	}))
 }
@@ -209,7 +212,7 @@ func (r *Replicator) addNewEntries() {
 			r.items.Remove(superseded.getItem())
 			delete(r.byItem, superseded.getItem())
 		}
-		r.keyEpoch, r.keyEntries = epoch, nil
+		r.keyEpoch, r.keyEntries, r.keyEpochTime = epoch, nil, r.config.Environment.Clock.Now()
 		r.resetKeyBroadcasts()
 	}
 	previousKeyCount := len(r.keyEntries)

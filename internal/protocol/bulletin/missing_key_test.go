@@ -15,18 +15,20 @@ import (
 func TestMaydayReachesAPostThatLacksItsGroupKey(t *testing.T) {
 	for name, test := range map[string]struct {
 		isTableLost, isSuperseded bool
-		expected                  string
+		keyAge                    time.Duration
+		expected                  []string
 	}{
-		"the drones have the table":       {false, false, "mayday"},
-		"the table does not cross":        {true, false, "repeat"},
-		"a later table has superseded it": {true, true, "repeat"},
+		"the drones have the table":        {false, false, 61 * time.Second, []string{"mayday"}},
+		"the table may still be spreading": {false, false, 3 * time.Second, []string{"mayday", "repeat"}},
+		"the table does not cross":         {true, false, 61 * time.Second, []string{"repeat"}},
+		"a later table has superseded it":  {true, true, 61 * time.Second, []string{"repeat"}},
 	} {
 		f, sender, post := newFixture(t), h(2), h(0)
 		f.FilterDatagram = func(_ mesh.NodeID, datagram simulator.Datagram) bool {
 			return !test.isTableLost || datagram.Protocol != mesh.ProtocolBulletin || datagram.Payload[0] != kindBulletins
 		}
 		f.PublishRevocation(sender, h(1))
-		f.Run(3 * time.Second)
+		f.Run(test.keyAge)
 		if test.isSuperseded {
 			own, _ := f.getStack(sender).Keyring.GetCertificate(sender)
 			tables, err := f.authority.RotateGroupKey(2, []identity.Certificate{own})
@@ -43,6 +45,6 @@ func TestMaydayReachesAPostThatLacksItsGroupKey(t *testing.T) {
 		for _, delivery := range f.GetHandheld(post).Messages.ReadInbox(0, 10) {
 			bodies = append(bodies, string(delivery.Body))
 		}
-		require.Equal(t, []string{test.expected}, bodies, name)
+		require.ElementsMatch(t, test.expected, bodies, name)
 	}
 }

@@ -56,6 +56,7 @@ type commandPost struct {
 	network *mission // nil for a handheld without one
 	// readDelay is the time of each read of the log, and syncDelay that of each write. They are set while the log is stopped.
 	readDelay, syncDelay time.Duration
+	recordReadDelay      time.Duration // for each record that ReadEvents returns
 
 	mutex           sync.Mutex // guards the remaining fields, which the log's goroutine reads
 	roster          *roster.Roster

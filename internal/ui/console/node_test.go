@@ -301,7 +301,12 @@ func (p *commandPost) FlushEvents(ctx context.Context) error {
 
 func (p *commandPost) ReadEvents(ctx context.Context, ids []message.ID) ([]*event.Record, error) {
 	time.Sleep(p.readDelay)
-	return callReplica(ctx, p, func(r *replica.Replica, done func([]*event.Record, error)) { r.ReadRelated(ids, done) })
+	records, err := callReplica(ctx, p, func(r *replica.Replica, done func([]*event.Record, error)) { r.ReadRelated(ids, done) })
+	unlock := p.lockState()
+	delay := time.Duration(len(records)) * p.recordReadDelay
+	unlock()
+	time.Sleep(delay)
+	return records, err
 }
 
 func (p *commandPost) ListTopic(_ context.Context, topic string) ([]message.ID, error) {
