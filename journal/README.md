@@ -504,6 +504,7 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [Nobody updated an assignee after a post's replacement](bugs/bug-new-replacement-post-updates.md)
 - [The copy of a survivor report had no pictures](bugs/bug-new-report-copy-pictures.md)
 - [A rescuer missed a later mayday, a stop notice or a likely finding](bugs/bug-new-rescuer-alerts.md)
+- [A dismissed image hid another person](bugs/bug-new-dismissed-image-hides-person.md)
 - [A reversed team move kept the other team's readers](bugs/bug-new-reversed-move-keeps-readers.md)
 - [`resend` reopened an urgent text, and duplicated a mayday](bugs/bug-new-resend-reopens-text.md)
 - [A resent urgent text stayed open on a rescuer's replacement](bugs/bug-new-resent-text-stays-open.md)

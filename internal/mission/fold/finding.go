@@ -73,7 +73,7 @@ func listDetections(report client.SurvivorReport) []client.Person {
 func (f *folder) newSighting(root *event.Record) Sighting {
 	report := decodeBody[client.SurvivorReport](root)
 	seen := Sighting{
-		Sender: NewSender(f.Roster, &root.Event), JobID: report.JobID, ImageName: report.ImageName, Batch: report.Batch, DetectionCount: report.DetectionCount,
+		Sender: NewSender(f.Roster, &root.Event), JobID: report.JobID, Kind: report.Kind, ImageName: report.ImageName, Batch: report.Batch, DetectionCount: report.DetectionCount,
 		Confidence: report.Confidence, Position: getValidPosition(report.Position), PositionSource: report.PositionSource, Warnings: report.Warnings,
 		CapturedAt: GetValidTime(report.CapturedAt), CameraTime: report.CameraTime, ImageDigest: report.ImageDigest, SentAt: GetValidTime(root.SentAt),
 		ThumbnailAttachment: report.ThumbnailAttachment, CropsAttachment: report.CropsAttachment, CropCount: report.CropCount,
@@ -200,7 +200,7 @@ func (f *folder) foldSightings(roots []*event.Record) (incidents []*Incident) {
 	return incidents
 }
 
-// areSightingsHandled reports whether the command posts have seen every valid sighting, or its image with as many people.
+// areSightingsHandled reports whether the command posts have seen every valid sighting, or its image with the same people.
 // An open finding needs only the sightings of as many people as it has.
 func areSightingsHandled(members []*member, isOpen bool) bool {
 	var known, all []Sighting
@@ -209,7 +209,7 @@ func areSightingsHandled(members []*member, isOpen bool) bool {
 		if all = append(all, m.sighting); m.winner != nil {
 			known = append(known, m.sighting)
 		} else if m.withdrawal == nil && !slices.ContainsFunc(members, func(other *member) bool {
-			return other.winner != nil && other.withdrawal == nil && other.hasSameImage(m) && other.sighting.DetectionCount >= m.sighting.DetectionCount
+			return other.winner != nil && other.withdrawal == nil && other.hasSameImage(m) && other.sighting.coversPeople(m.sighting)
 		}) {
 			isComplete = false
 		}

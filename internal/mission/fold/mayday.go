@@ -205,7 +205,7 @@ func (f *folder) endsIncident(mayday *event.Record, later []*event.Record) bool 
 }
 
 // separatesAssignments reports whether the last of earlier and the next mayday that has an action have different
-// assignees, and no highest action names maydays on both sides. As with findings, two assignments never merge. An
+// assignees, and no highest action of an open one names maydays on both sides. As with findings, two assignments never merge. An
 // assignee thus keeps its card even if it may not read the mayday whose closure separates the two at the posts.
 func (f *folder) separatesAssignments(earlier, later []*event.Record) bool {
 	first := f.getWinner(getLast(earlier).ID)
@@ -216,7 +216,10 @@ func (f *folder) separatesAssignments(earlier, later []*event.Record) bool {
 	if next < 0 || !isAssignment(f.getWinner(later[next].ID)) || f.getWinner(later[next].ID).AssigneeAddress == first.AssigneeAddress {
 		return false
 	}
-	return !f.namesAcross(earlier, later) && !f.namesAcross(later, earlier)
+	listOpen := func(maydays []*event.Record) []*event.Record {
+		return slices.DeleteFunc(slices.Clone(maydays), func(mayday *event.Record) bool { return isClosure(f.getWinner(mayday.ID)) })
+	}
+	return !f.namesAcross(listOpen(earlier), later) && !f.namesAcross(listOpen(later), earlier)
 }
 
 // namesAcross reports whether the highest action of one of maydays names one of others.

@@ -24,6 +24,7 @@ const (
 type Sighting struct {
 	Sender
 	JobID               string           `json:"job_id"`
+	Kind                string           `json:"kind,omitempty"` // of the job
 	ImageName           string           `json:"image_name,omitempty"`
 	Batch               string           `json:"batch,omitempty"`
 	DetectionCount      int              `json:"detection_count"`
@@ -267,7 +268,8 @@ func (s Sighting) hasGroundPosition() bool {
 }
 
 // omitRepeatedImages keeps one sighting of each image, so that its people count once: that with ground positions,
-// then that with more people, and then the later one. Those that agree on the ground stay, since each links its views.
+// then that with more people, and then the later one. Those that agree on the ground stay, since each links its views,
+// and so does one with a likelier person that the other may lack.
 func omitRepeatedImages(sightings []Sighting) []Sighting {
 	isBetter := func(index, otherIndex int) bool {
 		seen, other := sightings[index], sightings[otherIndex]
@@ -280,7 +282,7 @@ func omitRepeatedImages(sightings []Sighting) []Sighting {
 	for index, seen := range sightings {
 		isRepeated := false
 		for otherIndex, other := range sightings {
-			isRepeated = isRepeated || seen.ImageDigest != "" && other.ImageDigest == seen.ImageDigest && isBetter(otherIndex, index) &&
+			isRepeated = isRepeated || seen.ImageDigest != "" && other.ImageDigest == seen.ImageDigest && isBetter(otherIndex, index) && !seen.addsLikelierPerson(other) &&
 				(!seen.hasGroundPosition() || len(listPeople([]Sighting{other, seen})) > len(other.People))
 		}
 		if !isRepeated {

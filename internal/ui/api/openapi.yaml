@@ -1488,6 +1488,7 @@ components:
         batch: {type: string}
         captured_at: {type: string, format: date-time}
         camera_time: {type: string}
+        kind: {type: string, description: The kind of the job.}
         image_digest: {type: string}
         thumbnail_attachment: {type: string}
         crops_attachment: {type: string}

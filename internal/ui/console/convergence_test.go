@@ -129,8 +129,8 @@ func (h *history) logFailure() {
 	}
 	for _, sent := range h.listAllSent() {
 		if e := event.ReadRecord(wire.NewReader(sent.Event)); sent.Event != nil {
-			h.trace = append(h.trace, fmt.Sprintf("%03d sent %s %s phone=%q clock=%d to=%v names=%v except=%v position=%s %v holders=%v", h.operationIndexes[sent.ID],
-				e.ID, e.Kind, e.Phone, e.Clock, formatScopes(e.Scopes), e.Names, e.Except, e.PositionID, e.Decision, holders[e.ID]))
+			h.trace = append(h.trace, fmt.Sprintf("%03d sent %s %s phone=%q person=%d clock=%d to=%v names=%v except=%v position=%s %v holders=%v", h.operationIndexes[sent.ID],
+				e.ID, e.Kind, e.Phone, e.PersonID, e.Clock, formatScopes(e.Scopes), e.Names, e.Except, e.PositionID, e.Decision, holders[e.ID]))
 		}
 	}
 	slices.SortStableFunc(h.trace, func(a, b string) int { return cmp.Compare(a[:3], b[:3]) })

@@ -344,3 +344,30 @@ func TestStandbyPostWaitsWhileTheActingPostExtendsItsActions(t *testing.T) {
 		require.Len(m.t, standby.listSent(), 1)
 	})
 }
+
+func TestClosedPrivateMaydayJoinsNoTwoAssignments(t *testing.T) {
+	var records []*event.Record
+	addEvent := func(senderIndex int, e event.Event) message.ID {
+		e.ID = message.ID{Sender: mesh.Peer{ID: mesh.HandheldID(senderIndex), Incarnation: mesh.Incarnation(len(records))}, Sequence: 1} // each follows a lost disk
+		records = append(records, &event.Record{Event: e, Body: []byte("{}")})
+		return e.ID
+	}
+	addAction := func(clock uint64, status client.ResponseStatus, assignee string, names ...message.ID) {
+		addEvent(0, event.Event{Kind: event.KindAction, Traits: event.Status, Clock: clock, Names: names, Decision: event.Decision{Status: status, Assignee: assignee, AssigneeAddress: assignee}})
+	}
+	var ids []message.ID
+	for index, scope := range []event.Scope{event.All, event.All, event.Posts} {
+		ids = append(ids, addEvent(1, event.Event{Kind: event.KindMayday, Clock: uint64(index), Scopes: []event.Scope{scope}}))
+	}
+	addAction(1, client.ResponseClosed, "", ids[0], ids[2])
+	addAction(1, client.ResponseClosed, "", ids[1])
+	addAction(2, client.ResponseAssigned, "h2", ids[0])
+	addAction(2, client.ResponseAssigned, "h3", ids[1])
+	var assignees []string
+	for _, record := range fold.Fold(fold.NewViewpoint(newRoster(), mesh.HandheldID(0)), records) {
+		if record.IsOpen() {
+			assignees = append(assignees, record.Assignee)
+		}
+	}
+	require.ElementsMatch(t, []string{"h2", "h3"}, assignees)
+}
