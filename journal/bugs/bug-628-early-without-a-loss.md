@@ -33,7 +33,7 @@ With a load above 100 on 32 cores, the 14,000 entries took 157 s, each sent once
 |---|---|---|---|
 | With its sender out of reach, a message was `early` behind one that a congested mesh deferred | Only the sender answered inquiries | From 15 s on, the recipient floods a mark query, and a drone that has the predecessor answers "held". It delivers at once if an urgent message waits. For an entry of the log, the deferral in the drone's beacons extends the wait instead | `TestDeferredPredecessorOfAnAbsentSender…`, `TestCongestionExtendsTheWait…` |
 | After both ends had lost their disks, each gap cost a further 30 s (Wi-Fi seed 1910023, and seeds 2100329 and 2100517) | The fix above. The messages that one timeout released counted as an arriving backlog, and restarted the wait for the later gaps | They only pause a wait that had begun before that timeout | `TestWaitsForTheGapsOfOneSenderDoNotAddUp` |
-| After a sender's clock was set back, a returning handheld got none of 2,520 entries within 15 s (a lead) | The drone offered them by `sent_at`, so the later ones came first and filled the window | No entry counts as older than an earlier one of its sender | `TestCatchUpWithTheLogIsInOrderAfter…` |
+| After a sender's clock was set back, a returning handheld got none of 2,520 entries within 15 s. An independent test found it too, on real processes: none of 802 in 120 s, and now all in 4 s | The drone offered them by `sent_at`, so the later ones came first and filled the window | No entry counts as older than an earlier one of its sender | `TestCatchUpWithTheLogIsInOrderAfter…` |
 
 **Options.** Drones do not answer for the log: every recipient would ask about one entry, and every drone would answer.
 

@@ -17,6 +17,11 @@ their sender delivers them to the others.
 
 **Tests.** `message/fair_share_test.go` and `custody.TestRecipientQuotaCoversSubmissionsAndOffersToSeveral`.
 
+## Messages behind a refused one
+
+A later independent test found that a sender delivered those messages one for each round trip: 200 texts took 40 s under a lone drone on Wi-Fi. A refusal made the sender responsible only for the messages that were queued by then.
+A new message now inherits that while the refused one stays `queued`. Inheriting it from any predecessor would let a busy sender bypass its drones for good. The test is `message.TestMessagesBehindARefusedOne…`.
+
 ## Open
 
 Pictures for several recipients count for none of them. They have a capacity of their own, so they keep out only other pictures.

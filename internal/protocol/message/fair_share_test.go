@@ -44,3 +44,17 @@ func TestTeamMessagesToAnAbsentMemberLeaveSpaceForOthers(t *testing.T) {
 	s.Isolate(mesh.HandheldID(1))
 	s.waitForState(s.sendText(present, strings.Repeat("x", 20_000), 1, 0), Stored) // the receipts have freed the quota
 }
+
+// A lone drone refuses every message, and the first one stays queued for its absent recipient.
+func TestMessagesBehindARefusedOneReachAPresentRecipientTogether(t *testing.T) {
+	const textCount = 200
+	s := newSwarm(t, 1, 1, 3)
+	s.handhelds[2].Crash()
+	s.sendText(0, "first", 1, 2)
+	s.Run(15 * time.Second)
+	for range textCount {
+		s.sendText(0, "later", 1, 2)
+	}
+	s.Run(time.Second)
+	require.Len(t, s.readBodies(1), 1+textCount)
+}

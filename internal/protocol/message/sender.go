@@ -123,6 +123,7 @@ func (s *sender) startMessage(m *outgoing) {
 	if m.Urgent && !s.isHeldInBurst(m) {
 		s.escalatePredecessors(m)
 	}
+	s.inheritBypass(m)
 	s.advanceSubmission(m)
 }
 

@@ -67,8 +67,9 @@ type submission struct {
 	failureCount         int
 	timeoutCount         int // the failures that were not refusals
 	isCustodyUnavailable bool
-	allowsPostponement   bool // the latest submission let the drone postpone it and its copy
-	isWaitReported       bool // by the drone at which it waits
+	failedHead           *outgoing // whose failed submission has set isCustodyUnavailable: this message or an earlier one
+	allowsPostponement   bool      // the latest submission let the drone postpone it and its copy
+	isWaitReported       bool      // by the drone at which it waits
 }
 
 func (m *outgoing) getChargeBytes() int { return len(m.Body) + summaryBytes*(1+len(m.Recipients)) }
@@ -316,7 +317,7 @@ func (s *sender) failSubmission(m *outgoing, delay time.Duration) {
 	isCongested := waitAge < congestionMemory || m.failureCount == m.timeoutCount &&
 		(s.Deferral > 0 || m.allowsPostponement && waitAge < 2*maxReportedWait || s.getPath().heldDelay > 0 && m.timeoutCount <= contendedTimeoutCount)
 	if linkCount := len(s.network.GetDroneLinks()); linkCount > 0 && m.failureCount >= min(2, linkCount) && !isCongested {
-		s.deliverWithoutCustody(m, s.getBypassDelay(m))
+		s.deliverWithoutCustody(m, m)
 	}
 }
 
@@ -329,12 +330,13 @@ func (s *sender) blockSuccessors(m *outgoing) {
 	}
 }
 
-// deliverWithoutCustody makes the sender responsible for m and its successors after delay, while their submission goes on.
-func (s *sender) deliverWithoutCustody(m *outgoing, delay time.Duration) {
+// deliverWithoutCustody makes the sender responsible for m and its successors, while their submission goes on. That of head has failed.
+func (s *sender) deliverWithoutCustody(m, head *outgoing) {
 	if m.isCustodyUnavailable {
 		return
 	}
-	m.isCustodyUnavailable, s.uplink.hasBypassedCustody = true, true
+	m.isCustodyUnavailable, m.failedHead, s.uplink.hasBypassedCustody = true, head, true
+	delay := s.getBypassDelay(head)
 	for _, l := range m.links {
 		l.takeResponsibility(delay)
 	}
@@ -342,7 +344,22 @@ func (s *sender) deliverWithoutCustody(m *outgoing, delay time.Duration) {
 		s.timers.ScheduleAfter(&m.progressTimer, 0)
 	}
 	for _, later := range m.listSuccessors() {
-		s.deliverWithoutCustody(later, delay)
+		s.deliverWithoutCustody(later, head)
+	}
+}
+
+// inheritBypass treats the new message m like its predecessors, while the drones do not take the first of those. Each
+// message would otherwise wait for the receipt of the previous one.
+func (s *sender) inheritBypass(m *outgoing) {
+	for _, l := range m.links {
+		if l.previous == nil || m.isAllHands() {
+			continue
+		}
+		earlier := l.previous.message
+		if head := earlier.failedHead; earlier.isCustodyUnavailable && head != nil && head.state == Queued && head.submissionState != submissionHeld {
+			s.deliverWithoutCustody(m, head)
+			return
+		}
 	}
 }
 
