@@ -12,4 +12,6 @@ Making closures bulk was rejected, because a request waits for its own closure t
 
 **Test.** `console.TestMaydayOvertakesABacklogOfLargeClosures`.
 
-**Open.** A listing still waits up to 2 s for the log to be current before it answers, and a response to the mayday waits for the operator's own running closure.
+That left 4.1 s, because each listing waits 2 s for the log to be current. Once one has timed out, the others wait only 0.2 s until the backlog ends. Both cases now take 2.0 s, at a host load of 70.
+
+**Open.** The first listing of a backlog still waits 2 s, and a response to the mayday waits for the operator's own running closure.

@@ -31,6 +31,8 @@ const (
 	retryDelay = time.Second
 	// maxRefreshWait bounds how long a query waits for a backlog of events to be folded.
 	maxRefreshWait = 2 * time.Second
+	// farBehindRefreshWait replaces it for the rest of a backlog that has outlasted it, because each wait delays a new mayday.
+	farBehindRefreshWait = 200 * time.Millisecond
 	// maxFoldedCount bounds the changes of one fold, and thus how long a mayday waits behind a backlog.
 	maxFoldedCount = 256
 	// maxQueuedCount bounds the bulk changes in memory. The others wait on disk.
@@ -101,6 +103,7 @@ type Log struct {
 	refreshRequests chan chan error
 	unreadableIDs   chan []string // incidents that a query could not decode
 	loaded          chan struct{} // closed once the index is complete
+	isFarBehind     atomic.Bool   // see farBehindRefreshWait
 	positionSource  atomic.Pointer[PositionSource]
 	responseMutex   sync.Mutex // makes each response see the previous one
 
@@ -301,6 +304,8 @@ func (l *Log) foldChanges(ctx context.Context) error {
 			l.mutex.Unlock()
 			if l.hasBacklog || len(batch) > 0 {
 				l.wake()
+			} else {
+				l.isFarBehind.Store(false)
 			}
 			break
 		}
@@ -359,12 +364,21 @@ func (l *Log) awaitPasses(ctx context.Context, includesBacklog bool) error {
 	}
 }
 
+var errRefreshTimeout = errors.New("the incident log has a backlog")
+
 // Refresh waits up to maxRefreshWait for the events that the handheld has. It fails if the log is not yet loaded.
 func (l *Log) Refresh(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, maxRefreshWait)
+	timeout := maxRefreshWait
+	if l.isFarBehind.Load() {
+		timeout = farBehindRefreshWait
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, errRefreshTimeout)
 	defer cancel()
 	for {
-		_ = l.awaitPasses(ctx, true) // Progress.Faults names a failure, and the last state is still worth showing
+		// Progress.Faults names a failure, and the last state is still worth showing.
+		if l.awaitPasses(ctx, true) != nil && errors.Is(context.Cause(ctx), errRefreshTimeout) && l.isLoaded() {
+			l.isFarBehind.Store(true)
+		}
 		l.mutex.RLock()
 		hasNewIncidents, err := len(l.failed.provisional) > 0, l.err
 		l.mutex.RUnlock()
