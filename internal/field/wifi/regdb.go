@@ -62,7 +62,7 @@ func parseDatabase(content []byte, country string) (_ []rule, err error) {
 	}
 	for offset := len(databaseHeader); err == nil && (entry.ListOffset == 0 || string(entry.Country[:]) != country); offset += binary.Size(entry) {
 		if decodeAt(offset, &entry); err == nil && entry.ListOffset == 0 {
-			return nil, fmt.Errorf("there is no country %.20q: expected its two letters of ISO 3166, such as US, TZ or GB", country)
+			return nil, fmt.Errorf("there is no country %.20q: expected its two letters of ISO 3166, such as US, TZ or GB. If that is right, the regulatory database has no rules for it", country)
 		}
 	}
 	var list struct{ HeaderBytes, RuleCount, DFSRegion uint8 }

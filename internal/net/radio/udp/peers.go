@@ -11,16 +11,21 @@ import (
 const (
 	// A listed peer is silent once it has not been heard for silenceTimeout.
 	silenceTimeout = 3 * time.Second
-	// probeInterval is the least time between two broadcasts to one silent peer.
+	// probeInterval is the least time between two probes of one silent peer. A probe is the first broadcasts of one tick, because
+	// a call is useless without the certificate before it.
 	probeInterval = 250 * time.Millisecond
-	// probeBufferBytes bounds what the kernel charges to the send buffer for one packet.
-	probeBufferBytes = 2560
+	// maxProbePacketCount allows for a beacon, and a call with its certificate and solicitation.
+	maxProbePacketCount = 4
+	// probeBufferBytes bounds what the kernel charges to the send buffer for one probe.
+	probeBufferBytes = maxProbePacketCount * 2560
 )
 
 // peer is a node that gets each broadcast as a packet of its own.
 type peer struct {
 	address              netip.AddrPort
 	heardTime, probeTime time.Time
+	probeTick            uint64 // the Radio.tick of probeTime
+	probeCount           int    // the packets of that probe
 }
 
 // SetPeers lists the nodes that receive the broadcasts of a network without them.
@@ -44,11 +49,15 @@ func (r *Radio) sendToPeers(peers []*peer, data []byte) {
 	now := time.Now()
 	slices.SortStableFunc(peers, func(a, b *peer) int { return a.probeTime.Compare(b.probeTime) })
 	for _, current := range peers {
-		if now.Sub(current.heardTime) >= silenceTimeout {
-			if now.Sub(current.probeTime) < probeInterval || !r.reserveProbe() {
+		if isProbed := current.probeTick == r.tick && current.probeCount > 0; now.Sub(current.heardTime) >= silenceTimeout {
+			switch {
+			case isProbed && current.probeCount < maxProbePacketCount:
+				current.probeCount++
+			case isProbed || now.Sub(current.probeTime) < probeInterval || !r.reserveProbe():
 				continue
+			default:
+				current.probeTime, current.probeTick, current.probeCount = now, r.tick, 1
 			}
-			current.probeTime = now
 		}
 		r.socket.Queue(current.address, data, len(data))
 	}

@@ -26,6 +26,7 @@ type Radio struct {
 	meshPeers, accessPeers []*peer
 	// probeBudgetBytes is what probes may still add to the send buffer in this tick; nil until one needs it.
 	probeBudgetBytes *int
+	tick             uint64 // counts the calls of Flush
 	receiveErr       error
 }
 
@@ -100,7 +101,7 @@ func (r *Radio) Poll(receive func(radio.Packet)) {
 // Flush sends the queued packets.
 func (r *Radio) Flush() error {
 	r.queueRun()
-	r.buffer, r.probeBudgetBytes = r.buffer[:0], nil
+	r.buffer, r.probeBudgetBytes, r.tick = r.buffer[:0], nil, r.tick+1
 	if err := r.socket.Flush(); err != nil {
 		return err
 	}
