@@ -90,6 +90,9 @@ func (d *droneRole) reviewRecords(now time.Duration) {
 		known.wasUsable = isUsable
 		if known.getAnchor() == d.routes.self {
 			d.directory.publishRecord(id, known)
+		} else if known.isNews && d.neighbors.isShared && known.announced.anchor != 0 && !known.announced.isQueued {
+			// The news of this change may never come: an anchor list replaces no record, and a change that is undone leaves none.
+			d.directory.queueNews(id, known, 0)
 		}
 	}
 }

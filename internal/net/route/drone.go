@@ -57,7 +57,7 @@ func newDroneRole(config Config, neighbors *neighborTable, forwarder *forwarder)
 		},
 	}
 	d.topology = newTopology(neighbors, &d.routes, &d.updater.linkGraph, config.MeshRadio)
-	d.updater = updater{linkGraph: linkGraph{routes: &d.routes}, neighbors: neighbors, topology: &d.topology, handleNewContact: d.directory.requestVicinity, growth: &d.routeGrowth}
+	d.updater = updater{linkGraph: linkGraph{routes: &d.routes}, neighbors: neighbors, topology: &d.topology, handleNewContact: d.directory.requestVicinity, handleFloodLink: d.directory.repeatNews, growth: &d.routeGrowth}
 	config.Link.SetMeshFilter(d.filterBeacon)
 	d.directory.start(config, neighbors, forwarder, &d.routes)
 	d.updater.random = d.directory.news.random

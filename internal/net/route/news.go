@@ -10,7 +10,8 @@ import (
 )
 
 // An anchor announces each change to a few neighbors, and each drone that has the anchor in its vicinity passes it on once.
-// Nothing repairs a gap: a datagram from a drone that has missed the news meets one that has it, or a rendezvous drone.
+// On a shared channel, a new flood link repeats the recent changes. A datagram from a drone that has still missed one meets a drone
+// that has it, or a rendezvous drone.
 const (
 	// newsFanout is the number of random neighbors that get each change, unless link lists show which ones suffice.
 	newsFanout = 3
@@ -25,8 +26,10 @@ const (
 // announcement is the state in which a drone last passed a record on.
 type announcement struct {
 	cell     cell
+	time     int32 // in locationTimeUnit
 	anchor   uint16
 	isAbsent bool
+	isChange bool // it was not the record's first
 	isQueued bool
 	source   uint16 // while it is queued: the neighbor that has it already, or 0
 }
@@ -133,7 +136,7 @@ func (d *directory) addNews(targets []*neighbor, maxCount int, now time.Duration
 		} else if d.neighbors.isShared {
 			due = detailRecord
 		}
-		known.isNews, known.announced = false, announcement{cell: known.cell, anchor: known.anchor, isAbsent: known.isAbsent}
+		known.isNews, known.announced = false, announcement{cell: known.cell, time: toLocationTime(now), anchor: known.anchor, isAbsent: known.isAbsent, isChange: previous.anchor != 0}
 		if !d.ring.isInVicinity(known.getAnchor()) {
 			continue
 		}
@@ -168,6 +171,18 @@ func (d *directory) handleCopyRequest(reader *wire.Reader, origin mesh.NodeID, n
 			d.startRegistration(registrationKey{id, origin}, true, now)
 		case !isReplica && known.announced.anchor != 0 && d.ring.isInVicinity(known.getAnchor()): // the others will be announced
 			d.scheduleOutbox(origin, true, now).addNews(id, due)
+		}
+	}
+}
+
+// repeatNews gives drone, to which a flood link has begun, the changes of the last recentListAge. The link that it replaces may have
+// lost them. They travel in anchor lists, so a drone that has missed one answers with its record, and then gets the news.
+func (d *directory) repeatNews(drone mesh.NodeID, now time.Duration) {
+	start := toLocationTime(now - recentListAge)
+	for index := range d.records {
+		if known := &d.records[index]; known.announced.isChange && known.announced.time >= start && d.ring.isInVicinity(known.getAnchor()) {
+			d.environment.Counters["route_news_repeated"]++
+			d.scheduleOutbox(drone, false, now).addNews(mesh.HandheldID(index), detailAnchor)
 		}
 	}
 }

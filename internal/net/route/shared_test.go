@@ -238,8 +238,7 @@ func TestWaveReachesEveryNodeWithFewBroadcasts(t *testing.T) {
 	}
 }
 
-// After a start, a crash, a restart or a partition, the news alone gives every drone a record that leads to each handheld.
-// Nothing repairs a gap, so a few may name a former anchor.
+// After a start, a crash, a restart or a partition, the news alone gives every drone the anchor of every handheld.
 func TestNewsOnTheFloodLinksReachesEveryDrone(t *testing.T) {
 	const side, handheldCount, stepCount = 4, 24, 6
 	for seed := range uint64(3) {
@@ -258,7 +257,7 @@ func TestNewsOnTheFloodLinksReachesEveryDrone(t *testing.T) {
 		}
 		require.Less(t, floodLinkCount, linkCount)
 		for range stepCount {
-			require.True(t, w.RunUntil(20*time.Second, func() bool { return w.hasUsableRecords(handheldCount) }), history)
+			require.True(t, w.RunUntil(20*time.Second, func() bool { return w.hasTrueRecords(handheldCount) }), history)
 			w.requireSlowDelivery(w.drones[random.IntN(len(w.drones))], handheld(random.IntN(handheldCount)))
 			anchor, operation := w.getRouter(w.drones[0]).GetRecordedAnchor(handheld(random.IntN(handheldCount))), random.IntN(2)
 			history += fmt.Sprintf(", operation %d on %s", operation, anchor)
@@ -276,21 +275,16 @@ func TestNewsOnTheFloodLinksReachesEveryDrone(t *testing.T) {
 	}
 }
 
-// hasUsableRecords reports whether all records are usable, and at most 10% name a former anchor.
-func (w *wifiSwarm) hasUsableRecords(handheldCount int) bool {
-	outdatedCount := 0
+func (w *wifiSwarm) hasTrueRecords(handheldCount int) bool {
 	for index := range handheldCount {
 		links := w.getRouter(handheld(index)).GetDroneLinks()
 		for _, id := range w.drones {
-			if len(links) == 0 || !w.getRouter(id).HasUsableRecord(handheld(index)) {
+			if len(links) == 0 || w.getRouter(id).GetRecordedAnchor(handheld(index)) != links[0].Peer.ID || !w.getRouter(id).HasUsableRecord(handheld(index)) {
 				return false
-			}
-			if w.getRouter(id).GetRecordedAnchor(handheld(index)) != links[0].Peer.ID {
-				outdatedCount++
 			}
 		}
 	}
-	return outdatedCount*10 <= handheldCount*len(w.drones)
+	return true
 }
 
 func TestLargeNarrowMeshAllowsAShorterBurstOfWaves(t *testing.T) {

@@ -75,6 +75,8 @@ type updater struct {
 	topology  *topology
 	// handleNewContact is called for a neighbor that was unreachable before its link was selected.
 	handleNewContact func(mesh.NodeID)
+	// handleFloodLink is called when the link to drone becomes a flood link, also after a break.
+	handleFloodLink func(drone mesh.NodeID, now time.Duration)
 
 	isOwnListUrgent bool
 	isOwnListDue    bool
@@ -115,8 +117,11 @@ func (u *updater) review(now time.Duration) {
 	for _, n := range u.neighbors.drones {
 		wasFloodLink := n.isFloodLink
 		// The flood link that this one replaces may have failed seconds before that was noticed.
-		if n.isFloodLink = u.isFloodLink(n.id) && (wasFloodLink || !u.isLearningSwarm(now) || u.findDistance(uint16(u.routes.self), uint16(n.id)) != 0); n.isFloodLink && !wasFloodLink && now-u.urgentListTime <= 2*reviewInterval {
-			u.queueListsSince(n, now-recentListAge)
+		if n.isFloodLink = u.isFloodLink(n.id) && (wasFloodLink || !u.isLearningSwarm(now) || u.findDistance(uint16(u.routes.self), uint16(n.id)) != 0); n.isFloodLink && !wasFloodLink {
+			u.handleFloodLink(n.id, now)
+			if now-u.urgentListTime <= 2*reviewInterval {
+				u.queueListsSince(n, now-recentListAge)
+			}
 		}
 	}
 }
@@ -159,6 +164,9 @@ func (u *updater) selectLink(n *neighbor, now time.Duration) {
 		}
 	}
 	u.invalidateRoutes(true)
+	if n.isFloodLink {
+		u.handleFloodLink(n.id, now)
+	}
 	if n.needsLists {
 		u.isOwnListUrgent, n.syncEndTime = true, now+recentListAge
 		u.handleNewContact(n.id)
