@@ -38,6 +38,9 @@ const (
 	// A drone without a fix is listed if all its links break within isolationHorizon with at least minIsolationRisk.
 	isolationHorizon = 10 * time.Second
 	minIsolationRisk = 0.1
+	// The signal levels may show a departure too late. For maxMotionHorizon after an isolation that has lasted isolationHorizon,
+	// the risk is at least returnedIsolationRisk, because such a drone is probably a shuttle.
+	returnedIsolationRisk = 0.25
 )
 
 // itinerary is where a drone is and where it is going.
@@ -102,10 +105,11 @@ type itineraryPoll struct {
 
 	steadyVelocity         geo.Point
 	steadySince, sampledAt time.Duration
+	linkedAt, returnEndsAt time.Duration // of the latest sample with a link to a drone, and of returnedIsolationRisk
 }
 
 func newItineraryPoll(p *port, topology Topology, navigator geo.Navigator, onResult func([]itinerary)) *itineraryPoll {
-	c := &itineraryPoll{port: p, topology: topology, navigator: navigator, onResult: onResult, nextAt: p.Clock.Now(), steadySince: p.Clock.Now(), sampledAt: p.Clock.Now()}
+	c := &itineraryPoll{port: p, topology: topology, navigator: navigator, onResult: onResult, nextAt: p.Clock.Now(), steadySince: p.Clock.Now(), sampledAt: p.Clock.Now(), linkedAt: mesh.Never, returnEndsAt: p.Clock.Now()}
 	c.answerTimer.Fire, c.resultTimer.Fire = c.sendAnswer, c.publishResult
 	return c
 }
@@ -162,10 +166,26 @@ func (c *itineraryPoll) handleQuery(initiator mesh.NodeID) {
 func (c *itineraryPoll) sampleMotion() {
 	if now := c.Clock.Now(); now-c.sampledAt >= motionSampleInterval {
 		c.sampledAt = now
-		if velocity := c.navigator.GetFix().Velocity; velocity.Distance(c.steadyVelocity) > maxVelocityChange*velocity.Length() {
+		fix := c.navigator.GetFix()
+		if !fix.Valid {
+			c.sampleIsolation(now)
+		} else {
+			c.linkedAt = mesh.Never
+		}
+		if velocity := fix.Velocity; velocity.Distance(c.steadyVelocity) > maxVelocityChange*velocity.Length() {
 			c.steadyVelocity, c.steadySince = velocity, now
 		}
 	}
+}
+
+func (c *itineraryPoll) sampleIsolation(now time.Duration) {
+	if len(c.network.GetDroneLinks()) == 0 {
+		return
+	}
+	if c.linkedAt <= now-isolationHorizon {
+		c.returnEndsAt = now + maxMotionHorizon
+	}
+	c.linkedAt = now
 }
 
 // predictIsolation returns the probability that all links of this drone break within isolationHorizon.
@@ -173,6 +193,9 @@ func (c *itineraryPoll) predictIsolation() float64 {
 	risk := 1.0
 	for _, link := range c.network.GetDroneLinks() {
 		risk *= 1 - c.network.PredictSurvival(link.Peer.ID, isolationHorizon)
+	}
+	if c.Clock.Now() < c.returnEndsAt {
+		return max(risk, returnedIsolationRisk)
 	}
 	return risk
 }

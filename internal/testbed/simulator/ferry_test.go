@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,7 +12,6 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/history"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/model/scenario"
 )
 
@@ -126,12 +126,16 @@ func TestMessagesCrossAPartitionWithoutGPS(t *testing.T) {
 	startFixture(t, Config{Scenario: parsed, WrapNavigator: RemoveFix}).requireFerryService()
 }
 
-func TestKnownIssueMessageMissesAFerryWithoutGPS(t *testing.T) {
-	knownissue.Expect(t, "without GPS, the signal levels may not predict a ferry's departure in time")
-	for seed := uint64(31); seed <= 46; seed++ {
-		parsed, err := scenario.Load(shuttleScenario)
-		require.NoError(t, err)
-		parsed.Seed = seed
-		startFixture(t, Config{Scenario: parsed, WrapNavigator: RemoveFix}).requireTimelyCrossings()
+// With these seeds, the signal levels predict a departure of the shuttle too late.
+func TestMessageCatchesAReturnedFerryWithoutGPS(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{34, 36, 41, 42} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			parsed, err := scenario.Load(shuttleScenario)
+			require.NoError(t, err)
+			parsed.Seed = seed
+			startFixture(t, Config{Scenario: parsed, WrapNavigator: RemoveFix}).requireTimelyCrossings()
+		})
 	}
 }
