@@ -29,5 +29,7 @@ By the trace, it had at least three drones in range throughout, and the run ende
 The suspects are its record in the directory, the handheld's own state after a stalled start, and the change that serves the directory's outboxes only when they are due (57fb3bbc). A reading of that change found no fault.
 843f9177 also left messages undelivered on noisy machines, so the bug may be older. The next run should keep each host's output until its report has been read.
 
+The cause was [a lost registration](bugs/bug-directory-lost-registration.md), found later with this lead.
+
 **A lead that repeats.** `swarmnet simulate scenarios/large.yaml --seed 19002 --duration 8s --job-rate 50 --set drain_s=6` takes 15 processor minutes at ab73f3cf. One message to h7339, which has seven drones in range and gets other messages,
 is stored at 5.6 s and still undelivered at 14 s. It gets a third copy after 1 s, so its holder presumably takes the recipient for unreachable, which points at the directory. With `drain_s=30`, no such message remains. Earlier commits were not run.
