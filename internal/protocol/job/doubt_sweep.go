@@ -10,7 +10,8 @@ import (
 )
 
 // An excluded drone knows neither when its fault began nor which of its results its partners have repeated. It therefore
-// doubts every result to which it has contributed, as far back as its tombstones reach, also across restarts.
+// doubts every result to which it has contributed, as far back as its tombstones reach, also across restarts. A job that
+// has left it without a receipt has only the mark of a tombstone.
 const (
 	// sweepKey holds the order key of the newest tombstone that the sweep has yet to visit.
 	sweepKey = "job-doubt-sweep"
@@ -61,7 +62,7 @@ func (v *verifier) advanceSweep(now time.Duration) {
 		}
 	}
 	for _, id := range ids {
-		if !v.recentScans.Has(id) {
+		if scan := v.recentScans.Get(id); scan == nil || !scan.hasContributed {
 			v.corrections.addCorrection(Correction{Job: id, State: Doubted})
 		}
 	}

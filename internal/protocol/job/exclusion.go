@@ -129,6 +129,11 @@ func (v *verifier) excludeSelf(cause string) {
 	v.countEvent("job_exclusions")
 	v.environment.Record(audit.Event{Kind: audit.Excluded})
 	v.startSweep()
+	for _, t := range v.tasks.All() { // this drone may be gone before their receipts arrive
+		if t.mayHaveContributed() {
+			v.corrections.addCorrection(Correction{Job: t.id, State: Doubted})
+		}
+	}
 	v.config.Store.Write(nil, store.Operation{Key: exclusionKey, Value: []byte(cause), UseReserve: true, StartsSync: true})
 	for _, t := range v.queue {
 		v.stopExecution(t)

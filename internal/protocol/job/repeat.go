@@ -62,6 +62,9 @@ type provenance struct {
 	hasMismatched bool
 }
 
+// mayHaveContributed reports whether some of the job's result may be this drone's work. A restart forgets the outputs.
+func (t *task) mayHaveContributed() bool { return !t.own.isEmpty() || t.isRecovered }
+
 func (d *taskTable) addPartners(t *task, drones ...mesh.NodeID) {
 	for _, drone := range drones {
 		if drone != 0 && drone != d.self && !slices.Contains(t.partners, drone) {
@@ -80,7 +83,7 @@ type recentScan struct {
 	committed  Summary
 	partners   []mesh.NodeID
 	own        ownOutputs
-	// hasContributed reports that this drone had computed some of the job before its receipt.
+	// hasContributed reports task.mayHaveContributed at the receipt.
 	hasContributed bool
 	input          []byte // nil unless a repeat or a dispute needs it
 }
@@ -156,7 +159,7 @@ func (v *verifier) handleRemoval(t *task, receipt []byte) {
 	v.addPartners(t, t.token.drone, committed.drones[0], committed.drones[1])
 	scan := &recentScan{
 		id: t.id, kind: t.kind, work: t.work, receivedAt: v.getNow(), committed: v.runner.Summarize(t.kind, committed.output),
-		partners: t.partners, hasContributed: !t.own.isEmpty(),
+		partners: t.partners, hasContributed: t.mayHaveContributed(),
 	}
 	v.recentScans.Set(scan.id, scan)
 	v.recentScans.Trim(maxRecentScans, nil)

@@ -53,6 +53,14 @@ func (s *tombstones) allocateTombstone(key string, receipt []byte) []store.Opera
 	}
 }
 
+// addContribution records that other drones may deliver this drone's work on the job id. The next tombstone evicts for it.
+func (s *tombstones) addContribution(id ID) {
+	if s.loadBounds() {
+		s.end += tombstoneOverheadBytes
+		s.store.Write(nil, store.Operation{Key: getOrderedKey(tombstoneOrderPrefix, s.end), Value: []byte(contributionMark + id.getKey(tombstonePrefix)), Archive: true})
+	}
+}
+
 // addTombstone stores receipt, and passes done to the store. It starts no sync of its own.
 func (s *tombstones) addTombstone(id ID, receipt []byte, hasContributed bool, done func(error)) {
 	if !s.loadBounds() {

@@ -3,6 +3,7 @@ package job
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -428,4 +429,39 @@ func TestSaturatedDronesRepeatTheWaitingResultsOfAnExcludedDrone(t *testing.T) {
 	})
 	repeated := slices.DeleteFunc(slices.Clone(suspects), func(scan *recentScan) bool { return scan.own.whole == nil })
 	require.GreaterOrEqual(t, len(repeated), len(suspects)*3/4)
+}
+
+// A wrong result waits for its requester, so its drone has no receipt yet when it restarts, lands or is excluded.
+func TestResultThatWaitsForItsRequesterIsDoubted(t *testing.T) {
+	for _, steps := range []string{
+		"exclude restart resume", "restart exclude resume", "restart resume exclude", "exclude remove resume",
+		"drain restart resume exclude", "drain exclude resume", "restart drain resume exclude",
+	} {
+		s := newVerifiedSwarm(t, 4, Tuning{Split: SplitNever, DisableRepeats: true})
+		request := newImageRequest()
+		request.AllowLate = true
+		id := s.submitJob(request)
+		faulty := s.waitUntilAccepted(id).Placement.Holder
+		s.corruptScans(faulty, isAnyTask)
+		s.Isolate(id.Requester.ID)
+		for step := range strings.FieldsSeq(steps) {
+			s.Run(5 * time.Second)
+			switch drone := s.drones[faulty]; step {
+			case "exclude":
+				drone.worker.scheduler.verifier.excludeSelf("test")
+			case "restart":
+				s.startDrone(drone.Restart())
+			case "remove":
+				drone.Crash()
+			case "drain":
+				drone.custody.Drain()
+				require.True(t, s.RunUntil(time.Minute, func() bool { return !drone.worker.tasks.Has(id) }), steps)
+			case "resume":
+				s.ConnectAll()
+				require.NotEqual(t, rightOutput, s.waitForState(id, time.Minute, State.IsFinal).Output, steps)
+			}
+		}
+		s.Run(2 * maxCorrectionDelay)
+		assert.Equal(t, Doubted, s.corrections[id].State, steps)
+	}
 }

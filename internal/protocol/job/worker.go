@@ -289,6 +289,8 @@ func (w *Worker) removeTask(t *task, receipt []byte) {
 	if len(receipt) > 0 {
 		w.attributeFailure(t, receipt)
 		w.writeTombstone(t.id, receipt, hasContributed)
+	} else if receipt == nil && t.mayHaveContributed() {
+		w.tombstones.addContribution(t.id)
 	}
 	w.pastTokens.Set(t.id, t.token)
 	w.pastTokens.Trim(maxPastTokens, nil)
