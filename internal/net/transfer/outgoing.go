@@ -216,7 +216,7 @@ func (m *Manager) sendProbe(o *Outgoing, now time.Duration) {
 }
 
 func (m *Manager) sendChunk(o *Outgoing, index int32) bool {
-	if o.IsSealed() {
+	if o.isSealed() {
 		return m.sendSealedChunk(o, int(index))
 	}
 	message := append(m.beginMessage(typeChunk, o.ID).Size(int(index)), o.blob.getChunk(int(index))...)

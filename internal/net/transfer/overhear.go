@@ -65,8 +65,8 @@ func (m *Manager) CreateSeal(o *Outgoing) Seal {
 	return seal
 }
 
-// IsSealed reports whether the receiver of o has asked for sealed chunks, so that a listener overhears them.
-func (o *Outgoing) IsSealed() bool { return o.upload.rateCount != 0 }
+// isSealed reports whether the receiver of o has asked for sealed chunks, so that a listener overhears them.
+func (o *Outgoing) isSealed() bool { return o.upload.rateCount != 0 }
 
 func (m *Manager) sendSealedChunk(o *Outgoing, index int) bool {
 	m.scratch = o.upload.cipher.appendSealed(m.beginMessage(typeSealedChunk, o.ID).Size(index), index, o.blob.getChunk(index))
@@ -79,7 +79,7 @@ func (m *Manager) limitRates() {
 		return
 	}
 	rateCount := uint8(0)
-	if index := slices.IndexFunc(m.outgoing, (*Outgoing).IsSealed); index >= 0 {
+	if index := slices.IndexFunc(m.outgoing, (*Outgoing).isSealed); index >= 0 {
 		rateCount = m.outgoing[index].upload.rateCount
 	}
 	m.monitor.LimitRates(rateCount)

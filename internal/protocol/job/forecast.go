@@ -111,8 +111,8 @@ func (r *Requester) mayAdmit(job *openJob, now time.Duration) bool {
 		return false
 	}
 	isUploading := !job.upload.IsDelivered() && now-job.upload.GetHeardAt() < RefusalTimeout/2
-	// The mesh is too slow if only the second copy is late. A direct or an overheard one may not have begun before the upload ends.
-	isForwarded := job.secondUpload == nil && !job.upload.IsSealed()
+	// The mesh is too slow if only the second copy is late. A direct one may not have begun before the upload ends.
+	isForwarded := job.secondUpload == nil
 	if job.isSecondCopyLate && (job.upload.IsDelivered() || job.isUploadInTime && isForwarded) {
 		return false
 	}

@@ -13,6 +13,8 @@ const (
 	minHeldWait = 200 * time.Millisecond
 	// minHeldLag is the lag from which the same applies. The drone then declines many starts, whose bytes would add to the lag.
 	minHeldLag = 20 * time.Millisecond
+	// maxOverheardAirtime is that of the longest upload that still ends before its last forecast at a quarter of its rate.
+	maxOverheardAirtime = RefusalTimeout / 4
 	// streamStatusPeriod is the longest period of a receiver's status.
 	streamStatusPeriod = 120 * time.Millisecond
 )
@@ -42,7 +44,11 @@ func (r *Requester) startUpload(job *openJob, now time.Duration) {
 	}
 	job.addDrone(job.ingress)
 	job.Ticket.setReason(ReasonUploadTimeout, 0)
-	seal := r.transfers.CreateSeal(job.upload)
+	// What the partner does not overhear follows only the end of the upload, which would leave mayAdmit no rate of the second copy.
+	var seal transfer.Seal
+	if job.Ticket == nil || job.Deadline <= standardDeadline || link.GetAirtime(s.queuedBytes+s.sizeBytes) <= maxOverheardAirtime {
+		seal = r.transfers.CreateSeal(job.upload)
+	}
 	r.sendMessage(job.ingress, appendCandidates(seal.AppendTo(s.appendTo(r.beginMessage(typeStart, job.ID)).Uint(uint64(job.upload.ID))), candidates))
 }
 

@@ -294,11 +294,18 @@ func TestLongDeadlinesDoNotLowerTheGoodputOfAnOverload(t *testing.T) {
 	// minSuccessCount is nine tenths of the 38 jobs that the shared channel should carry with the standard deadline.
 	// It keeps the comparison strict while far fewer of those succeed.
 	const handheldCount, minSuccessCount = 40, 34
-	for interval, overrides := range map[time.Duration][]string{100 * time.Millisecond: listCarrierSenseOverrides(handheldCount), 40 * time.Millisecond: {"radio.handheld.rate_mbit=8"}} {
+	for name, c := range map[string]struct {
+		interval  time.Duration
+		overrides []string
+	}{
+		"carrier sense":  {100 * time.Millisecond, listCarrierSenseOverrides(handheldCount)},
+		"hidden senders": {100 * time.Millisecond, sharedChannel},
+		"narrow links":   {40 * time.Millisecond, []string{"radio.handheld.rate_mbit=8"}},
+	} {
 		countSuccesses := func(deadline time.Duration) int {
-			return newReferenceFixture(t, handheldCount, overrides...).offerJobs(handheldCount, jobClass{standardJobBytes, job.Request{Deadline: deadline}}, 200, interval)
+			return newReferenceFixture(t, handheldCount, c.overrides...).offerJobs(handheldCount, jobClass{standardJobBytes, job.Request{Deadline: deadline}}, 200, c.interval)
 		}
-		require.Greater(t, countSuccesses(time.Minute), max(minSuccessCount, countSuccesses(standardDeadline)*9/10), overrides[0])
+		require.Greater(t, countSuccesses(time.Minute), max(minSuccessCount, countSuccesses(standardDeadline)*9/10), name)
 	}
 }
 
