@@ -76,7 +76,6 @@ An audit of 843f9177 found these.
 |---|---|---|
 | `TestNewsOnTheFloodLinksReachesEveryDrone` | It accepts 10% of outdated records | Lost directory updates, which are now a known issue |
 | Wi-Fi trials | At most two mass maydays, and 10 s more after an `unknown` job. `go test` runs 7 seeds, and about 1 in 200 fails. Four failing seeds were removed from `simulations.txt` | Slow deletions, and backlogs on Europe's channels |
-| The goodput of long deadlines, and the launcher's air tests | They run without hidden senders, and without overhearing | A collapse with hidden senders |
 | [Declared changes](test-changes.md) | A backlog keeps 3% of a radio instead of 5%, and receipts are collected over 12 drones instead of 20 | Slow backlogs |
 | `.ci/run` | It runs 19 of 67 field trials, and the upgrade tests skip without Git history | Regressions in upgrades and stalls |
 | `test/known_issues/run` | It succeeds if a test passes, and takes any violation as the expected one. The link's seed 6084 passes | A new loss on a listed seed |

@@ -91,7 +91,7 @@ No real run broke P1 to P4, and all broke P5. The findings of `wifi-faults.yaml`
 The runs with a revocation report P3, since the checker knows no revocation. Each violation that they list is a message to the revoked handheld.
 
 The urgent p99 of 22 s comes from 86 recipients, of which the twelve most affected are all in the crowd. That run refused 40 jobs for a lack of coverage, and a851817e refused 70 for that reason on seed 19002, so the state is probably older. Its cause is not known.
-The admitted jobs that fail are new. The later refusal leaves them less time, which is the suspect.
+The admitted jobs that fail looked new, and the later refusal was the suspect. [Smaller runs](bugs/bug-635-neither-accepted-nor-refused.md#admitted-jobs-that-miss-their-deadline-in-a-crowd) show neither.
 
 **Random trials of ab73f3cf.** 999 of 1,000 seeds from 1900000 pass, and 148 of 150 on Wi-Fi from 1910000, where a851817e also fails two, though others. All three failures are copies that remain 60 s after the last fault.
 In 1900111 a report was sent 0.2 s before that limit, and in 1910000 the deletions were still in progress. In 1910023 both ends had lost their disks, and four messages were not yet delivered; one earlier gap had cost 30 s.

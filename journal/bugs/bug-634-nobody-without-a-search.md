@@ -33,6 +33,13 @@ A busy host [repeats only a fifth of the results](bug-673-processor-time.md). Th
 are repeated like jobs. `TestEveryWrongResultOfABusyPeriodIsCorrectedOrDoubtedAfterIt` shows that for a fault in one scan of four. It passed without a change.
 A fault that only ever strikes results whose repeats were dropped stays unknown. Finding it needs every scan twice, which a saturated swarm cannot do, or an unbounded store of inputs.
 
+## Results that waited for their requester
+
+An independent test of the clients flipped a bit in a drone's memory while a handheld was paused. After the drone's exclusion and restart, its wrong results arrived without a doubt.
+The drone knew of its contribution only in memory, and acted on it only at the receipt. Now an exclusion doubts the open jobs at once, a job that was recovered at a restart counts as contributed to,
+and one that leaves the drone without a receipt leaves a mark for the sweep. That can doubt a result of a faulty drone's partner, and costs healthy drones one record for each job that they hand over.
+`TestResultThatWaitsForItsRequesterIsDoubted` has seven orders of these events, which all failed.
+
 ## Corrections from another build
 
 The drones of a job that the handheld took back compared their output with the handheld's, whose build they do not know, and "corrected" it for a different rounding. Released drones do that too, so the handheld has to judge.
@@ -51,3 +58,4 @@ One byte in a tombstone's index record, and one pass over the waiting repeats ea
 
 - Results from before this release have no mark, and are doubted only within the minute. A running `submit --watch` repeats a doubted image only at its next start.
 - A drone still excludes only itself.
+- A drone forgets its contribution if it becomes the distant third holder of that job and then restarts, all before its exclusion.

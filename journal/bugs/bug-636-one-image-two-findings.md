@@ -29,5 +29,6 @@ the distant third holder had got the receipt, kept no tombstone, and then denied
 
 ## Open
 
-- A pause of over 10 s, or one before appended data that the file does not announce.
+- A pause of over 10 s, or one before appended data that the file does not announce (`TestKnownIssuePhotoWithLateTrailerHasAnotherDigest`). No wait is long enough, and each delays a survivor's report, so a second finding is the safer fault.
+  A fix needs a second digest in reports, of the first image alone, and a fold that joins by either. Posts of the released version would then group the same events differently. That was not built.
 - The upgrade from f8f3d34d in the middle of `submit` of a video, or of a camera's video. It was not attempted. From 843f9177 on, a frame's report has a `source`, by which the post joins it.

@@ -32,6 +32,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/scan/batch"
 	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/store"
+	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata/samplevideo"
 )
@@ -241,6 +242,16 @@ func TestRadiometricJPEGIsSubmittedOnceWhereverItsWriterStalls(t *testing.T) {
 	c.writeFile("stripped.jpg", image, time.Now())
 	require.NoError(t, c.pollDirectory(thumbnailTimeout))
 	require.Equal(t, 1, len(c.requests), "a thumbnail that never comes delays the scan for good")
+}
+
+func TestKnownIssuePhotoWithLateTrailerHasAnotherDigest(t *testing.T) {
+	knownissue.Expect(t, "a report has the digest of the bytes that the file had at its scan")
+	whole, c := slices.Concat(sampledata.PersonImage, []byte("vendor data")), newTestCamera(t)
+	for _, content := range [][]byte{sampledata.PersonImage, whole} {
+		c.writeFile("a.jpg", content, time.Now())
+		require.NoError(t, c.pollDirectory(0))
+	}
+	require.True(t, bytes.Equal(whole, c.joinInputs()), "the report has the digest of a part of the file")
 }
 
 func TestFileThatIsNotScannedIsAFaultUntilItIsRemoved(t *testing.T) {

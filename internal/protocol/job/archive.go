@@ -108,7 +108,7 @@ func (l *ledger) findByKey(key string) (*record, error) {
 }
 
 func (job *openJob) getPublishedRecord() *record {
-	return &record{Status: job.published, position: job.position, digest: job.digest}
+	return &record{Status: job.getVisibleStatus(), position: job.position, digest: job.digest}
 }
 
 func getStatus(job *record, err error) (Status, error) {
@@ -197,7 +197,7 @@ func (l *ledger) Read(beforeID string) (iter.Seq2[Status, error], error) {
 	}
 	published := map[uint64]Status{} // the stored record of an open job may be ahead of the disk
 	for _, job := range l.open.All() {
-		published[job.position] = job.published
+		published[job.position] = job.getVisibleStatus()
 	}
 	readRange := func(prefix string) iter.Seq2[store.Record, error] {
 		return l.store.Read(store.KeyRange{Prefix: prefix, Start: getOrderedKey(prefix, lastPosition), IsDescending: true})

@@ -57,7 +57,7 @@ func (job *openJob) isLate(now time.Duration) bool { return now-job.submittedAt 
 // Observe adds a function that is called when a job's Pending, Accepted or final state is durable.
 func (l *ledger) Observe(observer func(Status)) { l.observers = append(l.observers, observer) }
 
-// ObserveDelays adds a function that is called when an open job becomes overdue, or its refusal is postponed.
+// ObserveDelays adds a function that is called when an open job becomes overdue, or its refusal is postponed or shown before its sync.
 func (l *ledger) ObserveDelays(observer func(ID)) {
 	l.delayObservers = append(l.delayObservers, observer)
 }

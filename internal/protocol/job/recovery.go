@@ -19,6 +19,8 @@ const (
 	// minRecoveryRounds let a tombstone overtake the answer of a drone that has missed its receipt. They leave
 	// 1.2 s of the 2 s of promise P4 to the start of the process and the outcome's sync.
 	minRecoveryRounds = 8
+	// unsentSyncAllowance is SyncAllowance for the refusal of a job that never left the handheld. The start has had the rest.
+	unsentSyncAllowance = 40 * time.Millisecond
 	// searchRounds follow a handheld's search for a drone before any decision, because a tombstone in reach must arrive
 	// first. They include four floods, which cross a shared mesh more slowly.
 	searchRounds = 15
@@ -58,6 +60,25 @@ type recovery struct {
 	denyingDrones  []mesh.NodeID // those that have neither the job nor its tombstone
 	answeredRound  int           // recoveryProgress.count at the first report of answeredDrones
 	announcedRound int           // recoveryProgress.coveredCount at the latest announcement of a tombstone
+	// Each further start would refuse a job that was never sent in the same way, so clients need not wait for that sync.
+	showRefusalAt  time.Duration // zero for any other job
+	isRefusalShown bool
+}
+
+// showUnsyncedRefusal applies showRefusalAt.
+func (r *Requester) showUnsyncedRefusal(job *openJob, now time.Duration) {
+	if job.showRefusalAt != 0 && !job.isRefusalShown && r.isDue(job.showRefusalAt, now) {
+		job.isRefusalShown = true
+		r.notifyDelay(job.ID)
+	}
+}
+
+// getVisibleStatus returns the job as clients see it.
+func (job *openJob) getVisibleStatus() Status {
+	if job.isRefusalShown {
+		return job.Status
+	}
+	return job.published
 }
 
 // MayHaveBeenRefused reports whether a client may have seen a refusal that a crash kept from the disk; see
@@ -140,6 +161,9 @@ func (r *Requester) tryEndRecovery(job *openJob, now time.Duration) bool {
 		r.endAsUnknown(job, "the handheld's disk is from a backup, and no drone in reach has sent the job's outcome")
 	case job.MayHaveBeenRefused() && (isHeld || isOnNoDrone):
 		r.writeOutcome(job, newOutcome(Refused, ReasonRestarted), job.isLate(now))
+		if len(job.involvedDrones) == 0 {
+			job.showRefusalAt = now + unsentSyncAllowance
+		}
 	case isHeld && hasAskedAll:
 		r.resumeJob(job, now)
 	case job.input != nil && (isSilent || job.State == Pending && hasAskedAll && rounds.coveredCount >= requeueRounds):

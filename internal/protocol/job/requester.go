@@ -180,6 +180,7 @@ func (r *Requester) Tick() {
 				r.advanceJob(job, now)
 			}
 			r.publishOverdue(job, now)
+			r.showUnsyncedRefusal(job, now)
 		}
 		r.fetchResults(now)
 	}

@@ -124,6 +124,20 @@ func TestRefusalAfterARestartIsLateOnlyAfterTheDeadline(t *testing.T) {
 	}
 }
 
+func TestRefusalOfAnUnsentJobNeedsNoSyncAndOutlastsAnotherCrash(t *testing.T) {
+	s := newTestSwarm(t, 2)
+	s.Isolate(mesh.HandheldID(0))
+	id := s.submitJob(newRequest())
+	s.Run(200 * time.Millisecond)
+	for range 2 {
+		s.restartInIsolation()
+		s.handheld.Process.GetSyncLatency = func() time.Duration { return time.Minute }
+		status := s.waitForState(id, 900*time.Millisecond, State.IsFinal) // the start may have taken the rest of 2 s
+		require.Equal(t, []any{Refused, ReasonRestarted}, []any{status.State, status.Reason})
+		require.Equal(t, status, s.listJobs(1, "")[0])
+	}
+}
+
 func TestJobThatNeverLeftTheHandheldIsRefusedWithinTwoSecondsOnASlowDisk(t *testing.T) {
 	s := newTestSwarm(t, 2)
 	s.Isolate(mesh.HandheldID(0))

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"net/http"
+	"regexp"
+	"slices"
 	"strconv"
 	"sync"
 	"testing"
@@ -25,6 +27,8 @@ import (
 type diskStall struct {
 	isActive bool
 	held     []func()
+	// trigger, unless nil, activates the stall once, at the first write whose value matches.
+	trigger *regexp.Regexp
 }
 
 func (s *diskStall) resumeWrites() {
@@ -39,6 +43,9 @@ type stallingDisk struct {
 }
 
 func (d stallingDisk) Write(done func(error), operations ...store.Operation) {
+	if d.stall.trigger != nil && slices.ContainsFunc(operations, func(written store.Operation) bool { return d.stall.trigger.Match(written.Value) }) {
+		d.stall.isActive, d.stall.trigger = true, nil
+	}
 	d.Store.Write(func(err error) {
 		switch {
 		case done == nil:
@@ -248,11 +255,15 @@ func TestRefusalIsOnAWorkingDiskBeforeAClientSeesIt(t *testing.T) {
 func TestWaitEndsOnceWhenAFailureWaitsForTheDisk(t *testing.T) {
 	stall := &diskStall{}
 	f := newFixture(t, inprocess.Options{WrapStore: func(disk store.Store) store.Store { return stallingDisk{disk, stall} }})
-	location := f.sendRequest("POST", own+"/jobs?kind=hotspot&deadline=3s", string(synthetic.Generate(1, imageBytes))).header.Get("Location")
-	f.CallOnLoop(func() { stall.isActive = true })
-	current := decodeResponse[client.Job](t, f.sendRequest("GET", location+"?wait=5m", ""), http.StatusOK)
-	if current.State.IsFinal() {
-		t.Skipf("the job was %s before the stall, or refused by a busy host", current.State)
+	f.CallOnLoop(func() { stall.trigger = regexp.MustCompile(string(job.Accepted + "|" + job.Succeeded)) })
+	var location string
+	current := client.Job{State: client.JobRefused}
+	for attempt := uint64(1); current.State.IsFinal(); attempt++ { // a busy host may refuse the job
+		require.LessOrEqual(t, attempt, uint64(30), "no job was admitted")
+		location = f.sendRequest("POST", own+"/jobs?kind=hotspot&deadline=3s", string(synthetic.Generate(attempt, imageBytes))).header.Get("Location")
+		if location != "" {
+			current = decodeResponse[client.Job](t, f.sendRequest("GET", location+"?wait=5m", ""), http.StatusOK)
+		}
 	}
 	require.True(t, current.IsOverdue)
 	startedAt := time.Now()

@@ -22,8 +22,10 @@ handhelds: [{name: team, count: 2}]
 jobs: {allow_late: true, size_kb: [{value: 50}], phases: [{per_s: 3}]}
 messages: {phases: [{per_s: 10}]}
 radio: {wifi: {profile: europe}}
-tuning: {wifi: {disable_overhearing: true}} # near drones would otherwise share one access channel
 `
+
+// separateChannels keeps near drones from sharing one access channel.
+const separateChannels = "tuning: {wifi: {disable_overhearing: true}}\n"
 
 func newWiFiConfig(t *testing.T, events string) Config {
 	executable, err := os.Executable()
@@ -34,9 +36,20 @@ func newWiFiConfig(t *testing.T, events string) Config {
 	}
 }
 
+func TestUploadsAreOverheardOnRealProcesses(t *testing.T) {
+	t.Parallel()
+	config := newWiFiConfig(t, "")
+	require.NoError(t, Bench(t.Context(), config))
+	result, err := Check([]string{config.OutputDirectory})
+	require.NoError(t, err)
+	assert.Empty(t, result.Violations)
+	assert.Equal(t, result.Jobs.Offered, result.Jobs.Succeeded)
+	assert.Positive(t, result.Counters["transfer_overheard_chunks"])
+}
+
 func TestKilledDroneLeavesTheAir(t *testing.T) {
 	t.Parallel()
-	config := newWiFiConfig(t, "events: [{at_s: 1, kind: kill, drone: {group: fleet, index: 0}}]")
+	config := newWiFiConfig(t, separateChannels+"events: [{at_s: 1, kind: kill, drone: {group: fleet, index: 0}}]")
 	require.NoError(t, Bench(t.Context(), config))
 	result, err := Check([]string{config.OutputDirectory})
 	require.NoError(t, err)
@@ -79,7 +92,7 @@ func checkSharedAir(t *testing.T, airHostCount int) (directories []string) {
 	cluster := Cluster{Hosts: slices.Repeat([]string{"127.0.0.1"}, airHostCount+2), AirHostCount: airHostCount, StartTime: time.Now().Add(time.Second), BasePort: ports[0], Secret: "test"}
 	var hosts errgroup.Group
 	for index := range cluster.Hosts {
-		config := newWiFiConfig(t, "events: [{at_s: 0, kind: isolate, drone: {group: fleet, index: 3}, for_s: 60}, {at_s: 0, kind: handhelds_offline, group: team, for_s: 1.5}]")
+		config := newWiFiConfig(t, separateChannels+"events: [{at_s: 0, kind: isolate, drone: {group: fleet, index: 3}, for_s: 60}, {at_s: 0, kind: handhelds_offline, group: team, for_s: 1.5}]")
 		config.Cluster, config.DrainLimit = cluster, 15*time.Second
 		config.Cluster.Index, directories = index, append(directories, config.OutputDirectory)
 		hosts.Go(func() error { return Bench(t.Context(), config) })
