@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -20,6 +19,7 @@ import (
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/scan/batch"
 	"github.com/vuhara/swarmnet/internal/testbed/live/inprocess"
+	"github.com/vuhara/swarmnet/internal/testbed/loopback"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata"
 	"github.com/vuhara/swarmnet/internal/ui/cli"
 )
@@ -37,8 +37,8 @@ type submitHistory struct {
 
 func newSubmitHistory(t *testing.T) *submitHistory {
 	h := &submitHistory{t: t, card: t.TempDir(), backup: filepath.Join(t.TempDir(), "backup")}
-	h.swarm, _ = startSwarm(t)
-	h.swarm.Options.Address = strings.TrimPrefix(h.swarm.Endpoint.URL, "http://")
+	h.swarm = inprocess.Start(t, inprocess.Options{Address: loopback.ReserveTCPAddress(t)})
+	selectSwarm(t, h.swarm)
 	startProxy(t, h.swarm, func(writer http.ResponseWriter, request *http.Request, proxy http.Handler) {
 		if status := int(h.rejectionStatus.Load()); status != 0 && request.Method == http.MethodPost {
 			http.Error(writer, `{"code": "invalid_request", "detail": "read body: i/o timeout"}`, status)
