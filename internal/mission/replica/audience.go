@@ -141,6 +141,8 @@ type setTable struct {
 	// loading holds the stored sets whose fingerprints have not been computed since the start.
 	loading  []*eventSet
 	isListed bool // the stored audiences have been read
+	// hasStartBacklog is set while the sets may lack events of the previous run; see writeStartBacklog.
+	hasStartBacklog bool
 	// completedOffers holds the state in which a command post had every event of a set that this handheld has left.
 	completedOffers map[offerKey]offerState
 }
@@ -181,10 +183,10 @@ func (t *setTable) load() bool {
 	for count := 0; count < maxBatchCount && len(t.loading) > 0 && t.loading[0].refreshFingerprint(); count++ {
 		t.loading = t.loading[1:]
 	}
-	return t.isLoaded()
+	return len(t.loading) == 0
 }
 
-func (t *setTable) isLoaded() bool { return t.isListed && len(t.loading) == 0 }
+func (t *setTable) isLoaded() bool { return t.isListed && len(t.loading) == 0 && !t.hasStartBacklog }
 
 // invalidate is called with each key that has been written.
 func (t *setTable) invalidate(key string) {

@@ -173,6 +173,7 @@ func New(config Config) *Replica {
 		r.retention.writtenCursor, r.retention.writtenBytes = r.lastCursor, r.retention.sizeBytes
 	}
 	r.startRepair()
+	r.writeStartBacklog()
 	for stored, err := range config.Store.Read(store.KeyRange{Prefix: ownPrefix, IsResidentOnly: true}) {
 		if own, isValid := decodeStored(stored.Value); err == nil && isValid { // the recipients have a lost one
 			r.author.pending.Set(own.ID, own.Record)

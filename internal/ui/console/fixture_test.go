@@ -57,6 +57,8 @@ type commandPost struct {
 	// readDelay is the time of each read of the log, and syncDelay that of each write. They are set while the log is stopped.
 	readDelay, syncDelay time.Duration
 	recordReadDelay      time.Duration // for each record that ReadEvents returns
+	// replicaWriteDelay is the time of each awaited write of the replica. A stop during it loses the write.
+	replicaWriteDelay time.Duration
 
 	mutex           sync.Mutex // guards the remaining fields, which the log's goroutine reads
 	roster          *roster.Roster

@@ -160,6 +160,10 @@ func (r *process) Get(key string) ([]byte, error) {
 }
 
 func (r *process) Write(done func(error), operations ...store.Operation) {
+	if r.p.replicaWriteDelay > 0 && done != nil {
+		r.after(r.p.replicaWriteDelay, func() { done(r.p.writeRecords(operations)) })
+		return
+	}
 	err := r.p.writeRecords(operations)
 	if done != nil {
 		r.after(0, func() { done(err) })
