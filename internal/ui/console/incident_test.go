@@ -271,7 +271,7 @@ func TestFailedWriteIsShownAndRepeatedAndHidesNoMayday(t *testing.T) {
 	})
 	p.receiveMessage(2, client.ContentTypeMayday, client.Mayday{Text: "second"})
 	p.deleteInbox()
-	require.Empty(t, p.getMap().Findings)
+	p.waitUntil("the log repeats its own write, and the fault ends", func() bool { return len(p.getMap().Findings) == 0 })
 	p.restartConsole()
 	require.Equal(t, []string{"mayday h2 active new second", "mayday h1 active new first"}, summarizeIncidents(p.listIncidents("")))
 	require.Empty(t, p.getMap().Findings)
