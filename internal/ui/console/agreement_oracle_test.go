@@ -70,6 +70,20 @@ func (o *oracle) isReplacedDeletion(deletion *event.Record) bool {
 	})
 }
 
+// isOutdatedMove reports whether status is a move, and an edit that it does not move has replaced edit for the same readers.
+func (o *oracle) isOutdatedMove(status, edit *event.Record) bool {
+	return status.Kind == event.KindMove && slices.ContainsFunc(slices.Collect(maps.Values(o.surviving)), func(later *event.Record) bool {
+		return later.Kind == event.KindMarker && later.Key == edit.Key && later.Traits == edit.Traits && slices.Equal(later.Scopes, edit.Scopes) && later.Clock >= status.Clock
+	})
+}
+
+// hasLostMove reports whether the move of edit was sent, and was lost with the only disks that had it.
+func (o *oracle) hasLostMove(edit *event.Record) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(o.sent)), func(move *event.Record) bool {
+		return move.Kind == event.KindMove && move.Key == edit.Key && move.Clock == edit.Clock && move.GetAuthor() == edit.GetAuthor() && o.surviving[move.ID] == nil
+	})
+}
+
 // checkMarkers requires that no handheld shows an edit that a later deletion without addresses ends, if any handheld has both.
 func (o *oracle) checkMarkers() {
 	for _, p := range o.listNodes() {
@@ -93,7 +107,7 @@ func (o *oracle) checkMarkers() {
 func (o *oracle) checkMovedMarkers() {
 	for _, sent := range o.roots {
 		moved := o.held[sent.id.Sender.ID][sent.id]
-		if sent.movedTo == nil || moved == nil {
+		if sent.movedTo == nil || moved == nil || o.hasLostMove(moved) {
 			continue
 		}
 		for _, p := range o.listNodes() {

@@ -129,8 +129,8 @@ func (h *history) logFailure() {
 	}
 	for _, sent := range h.listAllSent() {
 		if e := event.ReadRecord(wire.NewReader(sent.Event)); sent.Event != nil {
-			h.trace = append(h.trace, fmt.Sprintf("%03d sent %s %s phone=%q person=%d clock=%d to=%v names=%v except=%v position=%s %v holders=%v", h.operationIndexes[sent.ID],
-				e.ID, e.Kind, e.Phone, e.PersonID, e.Clock, formatScopes(e.Scopes), e.Names, e.Except, e.PositionID, e.Decision, holders[e.ID]))
+			h.trace = append(h.trace, fmt.Sprintf("%03d sent %s %s key=%q phone=%q person=%d clock=%d to=%v names=%v except=%v position=%s %v holders=%v", h.operationIndexes[sent.ID],
+				e.ID, e.Kind, e.Key, e.Phone, e.PersonID, e.Clock, formatScopes(e.Scopes), e.Names, e.Except, e.PositionID, e.Decision, holders[e.ID]))
 		}
 	}
 	slices.SortStableFunc(h.trace, func(a, b string) int { return cmp.Compare(a[:3], b[:3]) })
@@ -635,7 +635,7 @@ func (o *oracle) listVisible(p *commandPost) map[message.ID]bool {
 				if o.isAnyMember(p.self, o.addresses[id], true) {
 					isEntitled = status.Kind != event.KindUpdate || status.Has(event.End) || !isShared
 				}
-				if isEntitled && concerns(status, record) && o.isServed(status, record) && !o.isReplacedDeletion(status) {
+				if isEntitled && concerns(status, record) && o.isServed(status, record) && !o.isReplacedDeletion(status) && !o.isOutdatedMove(status, record) {
 					isVisible[status.ID] = true
 				}
 			}
