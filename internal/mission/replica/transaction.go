@@ -323,6 +323,9 @@ func (t *transaction) indexEvent(stored *storedEvent) (isChanged bool) {
 	if stored.PositionID != (message.ID{}) {
 		isChanged = t.addLink(getPositionLink(stored.PositionID), &stored.Event) || isChanged
 	}
+	if stored.IsExtension() && !stored.Has(event.Batch) {
+		isChanged = t.addLink(getExtensionLink(stored.ActionID), &stored.Event) || isChanged
+	}
 	t.listImportedAction(stored)
 	t.adoptReportedActions(stored)
 	own := newAudience(&stored.Event, stored.Scopes)
@@ -356,6 +359,9 @@ func (t *transaction) indexEvent(stored *storedEvent) (isChanged bool) {
 
 // getPositionLink names the list of the status events that refer to the position event id.
 func getPositionLink(id message.ID) string { return "at/" + id.String() }
+
+// getExtensionLink names the list of the extensions of the action id. Their sightings are one finding, also on a handheld that lacks that action.
+func getExtensionLink(id message.ID) string { return "extends/" + id.String() }
 
 // concerns takes two events of one topic.
 func concerns(status, root *event.Event) bool {
@@ -496,6 +502,7 @@ func (t *transaction) listRelated(ids []message.ID) (related []*event.Record) {
 			}
 			if stored.IsExtension() {
 				pending = append(pending, stored.ActionID)
+				follow(getExtensionLink(stored.ActionID))
 			}
 		case stored.Kind == event.KindPosition:
 			follow(getPositionLink(id))

@@ -371,3 +371,22 @@ func TestClosedPrivateMaydayJoinsNoTwoAssignments(t *testing.T) {
 	}
 	require.ElementsMatch(t, []string{"h2", "h3"}, assignees)
 }
+
+func TestExtensionsJoinTheirSightingsOnAHandheldThatLacksTheAction(t *testing.T) {
+	runMission(t, func(m *mission) {
+		p, post := m.nodes[1], mesh.Peer{ID: m.nodes[0].self}
+		for index := range uint64(2) {
+			ids := event.ParseIDs(m.send(p, "", newReport(fmt.Sprint("job", index), getPositionEast(float64(1000*index), 2))))
+			extension := event.Event{
+				ID: message.ID{Sender: post, Sequence: 2 + index}, Kind: event.KindAction, Traits: event.Status, Clock: 1, Scopes: []event.Scope{event.All},
+				Names: ids, Decision: event.Decision{Status: client.ResponseAcknowledged, ActionID: message.ID{Sender: post, Sequence: 1}},
+			}
+			encoded := event.AppendRecord(nil, event.Sign(extension, nil, m.nodes[0].process), false)
+			p.applyChange(func() {
+				p.process.replica.Receive(message.Delivery{ID: extension.ID, Content: message.Content{Event: encoded}})
+			})
+			waitUntilIdle()
+		}
+		require.Len(m.t, p.listIncidents(""), 1)
+	})
+}
