@@ -32,9 +32,6 @@ func (r *Roamer) findDrone(now time.Duration) {
 	} else { // the clients of a failed drone must not all choose the same successor
 		jitterDB = float64(r.latest.ClientCount) / clientsPerJitterDB
 	}
-	if r.retryOtherChannel(jitterDB, now) {
-		return
-	}
 	best, _ := r.table.selectBest(r.latest, jitterDB, now, func(c *candidate) bool {
 		maxFailureCount := maxBlindJoinCount
 		if c.isHeard && c.heardTime >= max(r.listenTime, now-maxSilence) {
@@ -85,7 +82,7 @@ func (r *Roamer) advanceJoin(now time.Duration) {
 	switch {
 	case isUp && heardTime >= r.joinTime:
 		r.state, r.latest, r.heardTime = stateLinked, r.selected, heardTime
-		r.failureCount, r.selected.failureCount, r.retry = 0, 0, channelRetry{startTime: now}
+		r.failureCount, r.selected.failureCount = 0, 0
 		r.meeting = meeting{companions: r.companions, stayTime: now, relayedSolicitationTime: now}
 		r.deadline = now + time.Duration(r.environment.Random.Float64()*float64(reviewInterval))
 	case now >= r.deadline:

@@ -54,7 +54,6 @@ type Roamer struct {
 	table       candidateTable
 	meeting
 	search partitionSearch
-	retry  channelRetry
 
 	state    state
 	deadline time.Duration
@@ -92,7 +91,7 @@ func NewRoamer(environment *mesh.Environment, accessRadio Radio, links Links, ge
 	}
 	r.table = candidateTable{radio: &r.radio, random: environment.Random, getMotion: getMotion, connectedTime: now}
 	r.meeting = meeting{companions: noCompanions{}, stayTime: now, relayedSolicitationTime: now}
-	r.search, r.retry = newPartitionSearch(now), channelRetry{startTime: now}
+	r.search = newPartitionSearch(now)
 	r.channel = &r.radio.Channels[environment.Random.IntN(len(r.radio.Channels))]
 	return r, r.radio.configureChannel(r.channel, reach{})
 }
