@@ -36,7 +36,8 @@ The messages of a sender's image that was put back by hand, and whose counter no
 first deliveries out of the list. The earlier message now has the label. Both seeds already passed by chance, so `TestMessageThatOnlyALostDiskHasPassedIsLabelled` has the case.
 
 **The limit.** A blank disk that no drone in reach can tell from a first one labels only what a holder out of touch offers. Labelling the rest would mark the backlog of every first start.
-An image that was put back by hand, with no witness of a later run, looks like a crash and labels nothing. The random trials report that as a wrong order when the lost disk had passed a message: once in about 1,000 seeds.
+An image that was put back by hand, with no witness of a later run, looks like a crash and labels nothing. The random trials report that as a wrong order when the lost disk had passed a message: once in about 1,000 seeds, and in seed 36 at 07099870.
+Labelling every waiting message after each crash would cover it, but the label would then mean little. `TestKnownIssueRepeatAfterAnImageOfTheSameRunHasNoLabel` has the case.
 
 ## The repeat of an earlier mayday followed that of a later one
 

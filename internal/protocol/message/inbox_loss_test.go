@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/virtual"
 )
@@ -142,4 +143,19 @@ func TestDelayedDeliveryOfAnEarlierRunIsNotListedAfterALaterMessage(t *testing.T
 	s.handhelds[1].handleDatagram(delayed.Origin, delayed.Payload)
 	s.Run(5 * time.Second)
 	require.Equal(t, [][]any{{"second", Flag(""), false, false}, {"first", FlagLate, true, false}}, s.describeEntries())
+}
+
+// The image has the counter of the run that it interrupts, and no holder has the receipt. A crash before the delivery looks the same.
+func TestKnownIssueRepeatAfterAnImageOfTheSameRunHasNoLabel(t *testing.T) {
+	knownissue.Expect(t, "an image that is put back by hand looks like a crash")
+	s := newSwarm(t, 1, 2, 2)
+	s.Run(2 * time.Second)
+	image := s.handhelds[1].Disk.Clone()
+	s.Filter = func(d harness.Datagram) bool { return d.Origin.ID != mesh.HandheldID(1) }
+	s.waitForState(s.sendText(0, "first", 1), Stored)
+	s.waitUntil("the recipient has it", func() bool { return len(s.readBodies(1)) > 0 })
+	s.restartHandheld(1, image)
+	s.Filter = nil
+	s.waitUntilIdle()
+	require.Equal(t, [][]any{{"first", Flag(""), true, false}}, s.describeEntries())
 }
