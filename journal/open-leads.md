@@ -43,7 +43,6 @@ Unless a line says otherwise, these come from reading the code of 843f9177, and 
 - Damaged frames gave a second finding for one person, in two single runs.
 - Stopping a video soon after a restart finishes it with only the new pass's frames, and so omits people who were reported.
 - A read error in a subtitle track is ignored, and a camera then records the video as done without positions.
-- A position is extrapolated for up to 5 s while only `GLOBAL_POSITION_INT` is missing, and that age is not in the uncertainty.
 - `submit` names a live stream's gaps only at its end, and an urgent video waits for a decoder in the order of arrival.
 - Not run: mediamtx and `rtsps`, the packages for ATAK and WinTAK, mission downloads, the API's connection limits, `withdraw` beside a running `submit`, and a camera's `jobs?state=`.
 

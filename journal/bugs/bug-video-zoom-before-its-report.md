@@ -13,4 +13,8 @@ Adding that age to the age of the direction was rejected: a second of flight wou
 
 **Tests.** `TestUncertaintyCoversAZoomThatIsReportedAfterTheExposure`.
 
-**Open.** The resolution still uses the earlier value. A zoom that is undone between two reports, or after which the camera is silent, goes unnoticed.
+**The footprint.** A later independent test took a photo 0.4 s after a zoom from 1x to 4x. It marked the wide view as searched, 16 times the area, because the camera kept the earlier focal length and `weak` ground has no margin.
+The camera now has the longest focal length around the exposure, and the shortest as `MinFocalLength`, which gives the resolution. A drone of an earlier release ignores that field.
+`PictureZoom` could not carry it, because the detector credits an enlargement. The test is `TestPhotoDuringAZoomHasTheNarrowFootprintAndTheCoarseResolution`.
+
+**Open.** A zoom that is undone between two reports, or after which the camera is silent, goes unnoticed.

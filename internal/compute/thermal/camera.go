@@ -32,6 +32,8 @@ type Camera struct {
 	HeightM float64 `json:"height_m,omitempty"`
 	// FocalLength is in widths of the frame, or zero if unknown.
 	FocalLength float64 `json:"focal_length,omitempty"`
+	// MinFocalLength, unless zero, is that of a wider view that the lens may have had during a zoom. It gives the resolution.
+	MinFocalLength float64 `json:"min_focal_length,omitempty"`
 	// IsZoomed reports a digital zoom, which cameras do not reflect in the focal length consistently.
 	IsZoomed bool `json:"zoomed,omitempty"`
 	// PictureZoom is the factor of that zoom, if it has enlarged the frame's pixels. Sensor counts are never zoomed.
@@ -97,6 +99,8 @@ func (c *Camera) Validate() error {
 		return fmt.Errorf("camera position error is %g m, expected a finite distance", c.PositionErrorM)
 	case c.FocalLength != 0 && !isFocalLength(c.FocalLength):
 		return fmt.Errorf("camera focal length is %g frame widths, expected %v to %v", c.FocalLength, minFocalLength, maxFocalLength)
+	case c.MinFocalLength != 0 && !(c.MinFocalLength >= minFocalLength && c.MinFocalLength <= c.FocalLength):
+		return fmt.Errorf("camera minimum focal length is %g frame widths, expected %v to its focal length %g", c.MinFocalLength, minFocalLength, c.FocalLength)
 	}
 	return geo.ValidateCoordinate(c.Latitude, c.Longitude)
 }
@@ -115,6 +119,9 @@ func (c *Camera) FillFrom(fallback *Camera) *Camera {
 	}
 	filled.Pose, filled.Target = cmp.Or(c.Pose, fallback.Pose), cmp.Or(c.Target, fallback.Target)
 	filled.HeightM, filled.FocalLength = cmp.Or(max(c.HeightM, 0), fallback.HeightM, c.HeightM), cmp.Or(c.FocalLength, fallback.FocalLength)
+	if c.FocalLength == 0 {
+		filled.MinFocalLength = fallback.MinFocalLength
+	}
 	return &filled
 }
 

@@ -41,7 +41,8 @@ func (c *Camera) GetFootprint(aspectRatio float64, visibility Visibility) (outli
 		corners = clipPolygon(corners, func(r ray) float64 { return maxFootprintHeights*r.down - east*r.horizontal.X - north*r.horizontal.Y })
 	}
 	if visibility.MaxViewWidthM > 0 {
-		corners = clipPolygon(corners, func(r ray) float64 { return r.down - c.getMaxHeight()/visibility.MaxViewWidthM })
+		resolutionRatio := cmp.Or(c.MinFocalLength, c.FocalLength) / c.FocalLength
+		corners = clipPolygon(corners, func(r ray) float64 { return r.down*resolutionRatio - c.getMaxHeight()/visibility.MaxViewWidthM })
 		for _, view := range c.listViews() {
 			corners = clipToView(corners, view.listCorners(aspectRatio), visibility.MarginM/plane.heightM)
 		}
@@ -63,7 +64,7 @@ func (c *Camera) GetMaxViewWidth(aspectRatio float64) (widthM float64) {
 		return 0
 	}
 	assumed := *c
-	assumed.Pose, assumed.FocalLength = cmp.Or(c.Pose, &Pose{Pitch: -90}), cmp.Or(c.FocalLength, wideFocalLength)
+	assumed.Pose, assumed.FocalLength = cmp.Or(c.Pose, &Pose{Pitch: -90}), cmp.Or(c.MinFocalLength, c.FocalLength, wideFocalLength)
 	for _, view := range assumed.listViews() {
 		for _, corner := range view.listCorners(aspectRatio) {
 			if corner.down <= 0 {

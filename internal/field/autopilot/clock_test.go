@@ -170,3 +170,12 @@ func TestKnownIssueSlowGimbalStaysLateAfterItsOwnDelay(t *testing.T) {
 	}
 	require.Less(t, clock.getDelay(), attitudeTimeout)
 }
+
+func TestExtrapolationErrorCoversBrakingWithoutPositionMessages(t *testing.T) {
+	getZero := func(time.Duration) time.Duration { return 0 }
+	f := runTimeSyncLink(getZero, getZero)
+	require.Zero(t, f.GetPose().ExtrapolationErrorM)
+	f.now += 4 * time.Second
+	require.True(t, f.GetFix().Valid)
+	require.Greater(t, f.GetPose().ExtrapolationErrorM, 60.0, "a vehicle at 15 m/s that stops at once is this far from its extrapolation")
+}

@@ -18,6 +18,10 @@ const (
 	maxGimbalDifference = 3 * math.Pi / 180
 	// maxUnmeasuredDelay is assumed for a link whose round trip is unknown, because timestamps show no delay that exists from the start.
 	maxUnmeasuredDelay = 3 * time.Second
+	// maxAccelerationMPS2 is that of a multicopter that leans by 45 degrees.
+	maxAccelerationMPS2 = 9.81
+	// maxRegularFixAge is the age of a position up to which the error of GPS covers that of its extrapolation.
+	maxRegularFixAge = time.Second
 	// gimbalFailures are the flags with which a gimbal's angles mean nothing. The others report a limit of its range, or a missing manager.
 	gimbalFailures = common.GIMBAL_DEVICE_ERROR_FLAGS_ENCODER_ERROR | common.GIMBAL_DEVICE_ERROR_FLAGS_POWER_ERROR | common.GIMBAL_DEVICE_ERROR_FLAGS_MOTOR_ERROR |
 		common.GIMBAL_DEVICE_ERROR_FLAGS_SOFTWARE_ERROR | common.GIMBAL_DEVICE_ERROR_FLAGS_COMMS_ERROR | common.GIMBAL_DEVICE_ERROR_FLAGS_CALIBRATION_RUNNING
@@ -37,6 +41,8 @@ type Pose struct {
 	GimbalByOtherHeading *geo.Rotation
 	// GPSAccuracyM is the receiver's own estimate of one standard deviation, or zero.
 	GPSAccuracyM float64
+	// ExtrapolationErrorM bounds how far an acceleration since the latest position message has moved the vehicle from GetFix.
+	ExtrapolationErrorM float64
 	// SpeedMPS is over the ground.
 	SpeedMPS float64
 	// Delay is the longest time that one of the pose's messages may have taken to arrive.
@@ -167,6 +173,9 @@ func (v *Vehicle) getMeasuredPose() Pose {
 	state, now := &v.pose, v.clock.Now()
 	pose := Pose{HeightM: state.heightM, SpeedMPS: v.fix.Velocity.Length(), GPSAccuracyM: v.getGPSAccuracy()}
 	pose.HorizontalFOVDegrees, pose.FOVAge = state.getFOVDegrees(now)
+	if fixAge := now - v.fixTime; v.fix.Valid && fixAge > maxRegularFixAge {
+		pose.ExtrapolationErrorM = maxAccelerationMPS2 * fixAge.Seconds() * fixAge.Seconds() / 2
+	}
 	linkDelay := v.estimateLinkDelay()
 	pose.Delay = v.getLinkDelay()
 	if !v.fixClock.isOffsetKnown() {

@@ -20,6 +20,7 @@ const (
 	minNotableLean, minNotableHeadingError = 1 * radiansPerDegree, 5 * radiansPerDegree
 
 	reasonGimbalFrame   = "the gimbal's angles may count from the leaning airframe, as a servo gimbal's do; set camera_mount.gimbal_angles"
+	reasonStalePosition = "the autopilot's position messages were missing, so the position is extrapolated"
 	reasonGimbalHeading = "the gimbal and the autopilot disagree on the aircraft's heading"
 )
 
@@ -63,6 +64,9 @@ func (m Mount) getCaptureTime(deliveredAt time.Time) time.Time {
 func (m Mount) computeCamera(position thermal.Position, vehicle autopilot.Pose) thermal.Camera {
 	camera := thermal.Camera{Position: position, HeightM: vehicle.HeightM}
 	camera.SetGPSAccuracy(vehicle.GPSAccuracyM)
+	if camera.PositionErrorM += vehicle.ExtrapolationErrorM; vehicle.ExtrapolationErrorM >= minNotableErrorM {
+		camera.AddReason(reasonStalePosition)
+	}
 	if fovDegrees := cmp.Or(m.HorizontalFOVDegrees, vehicle.HorizontalFOVDegrees); fovDegrees > 0 {
 		camera.FocalLength = thermal.ComputeFocalLength(fovDegrees)
 	}

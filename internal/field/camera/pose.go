@@ -170,12 +170,8 @@ func (h *PoseHistory) FindCamera(capturedAt time.Time, maxEarlier, maxLater time
 		}
 		maxShiftM, speedMPS = max(maxShiftM, shiftM), max(speedMPS, other.speedMPS)
 	}
-	if fovIndex, _ := h.findNextFOVReport(capturedAt.Add(maxLater)); h.samples[fovIndex].camera.FocalLength > 0 { // a zoom may precede its report
-		zoomed := nearest.camera
-		zoomed.FocalLength = h.samples[fovIndex].camera.FocalLength
-		shiftM, _ := measureViewShift(&nearest.camera, &zoomed) // the center does not move
-		maxShiftM = max(maxShiftM, shiftM)
-	}
+	fovIndex, _ := h.findNextFOVReport(capturedAt.Add(maxLater)) // a zoom may precede its report
+	maxShiftM = max(maxShiftM, coverZoom(&camera, h.samples[h.findNearestIndex(earliest):max(index, fovIndex)+1]))
 	// The samples have gaps after a pause of this process.
 	maxShiftM = max(maxShiftM, speedMPS*max(nearest.time.Sub(earliest), latest.Sub(nearest.time)).Seconds())
 	camera.PositionErrorM, camera.TimingErrorM = camera.PositionErrorM+maxShiftM, maxShiftM
@@ -186,6 +182,24 @@ func (h *PoseHistory) FindCamera(capturedAt time.Time, maxEarlier, maxLater time
 		camera.AddReason(reasonUnmeasuredDelay)
 	}
 	return &camera
+}
+
+// coverZoom gives camera the narrowest view and the coarsest resolution among samples. It returns how far the sides of those views lie apart.
+func coverZoom(camera *thermal.Camera, samples []poseSample) (shiftM float64) {
+	if camera.FocalLength == 0 {
+		return 0
+	}
+	widest := *camera
+	for _, sample := range samples {
+		if focalLength := sample.camera.FocalLength; focalLength > 0 {
+			camera.FocalLength, widest.FocalLength = max(camera.FocalLength, focalLength), min(widest.FocalLength, focalLength)
+		}
+	}
+	if widest.FocalLength < camera.FocalLength {
+		camera.MinFocalLength = widest.FocalLength
+		shiftM, _ = measureViewShift(camera, &widest) // the center does not move
+	}
+	return shiftM
 }
 
 // measureViewShift returns how far the ground at the center of the view, or at one of its sides, lies apart in two cameras.

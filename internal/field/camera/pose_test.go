@@ -143,3 +143,35 @@ func TestUncertaintyCoversAZoomThatIsReportedAfterTheExposure(t *testing.T) {
 		require.InDelta(t, expectedShiftM, history.FindCamera(capturedAt, 0, 0).PositionErrorM, 1)
 	})
 }
+
+func TestPhotoDuringAZoomHasTheNarrowFootprintAndTheCoarseResolution(t *testing.T) {
+	const wideDegrees, narrowDegrees, aspectRatio = 45.0, 12.0, 0.8
+	findCamera := func(earlierDegrees, laterDegrees float64) *thermal.Camera {
+		history, start := PoseHistory{Mount: Mount{DelayMS: new(0)}}, time.Unix(1000, 0)
+		for index := range 11 {
+			pose := autopilot.Pose{HeightM: 60, Gimbal: new(geo.NewRotation(0, -90*radiansPerDegree, 0)), HorizontalFOVDegrees: earlierDegrees, FOVAge: time.Duration(index) * SampleInterval}
+			if index == 10 {
+				pose.HorizontalFOVDegrees, pose.FOVAge = laterDegrees, 0
+			}
+			history.AddSample(start.Add(time.Duration(index)*SampleInterval), thermal.Position(testOrigin), pose)
+		}
+		return history.FindCamera(start.Add(4*SampleInterval), 0, 0)
+	}
+	narrow, wideWidthM := findCamera(narrowDegrees, narrowDegrees), findCamera(wideDegrees, wideDegrees).GetMaxViewWidth(aspectRatio)
+	for _, camera := range []*thermal.Camera{findCamera(wideDegrees, narrowDegrees), findCamera(narrowDegrees, wideDegrees)} {
+		camera = (&thermal.Camera{Position: camera.Position}).FillFrom(camera) // as for a file that has only a position
+		require.NoError(t, camera.Validate())
+		require.Equal(t, narrow.GetFootprint(aspectRatio, thermal.Visibility{}), camera.GetFootprint(aspectRatio, thermal.Visibility{}))
+		require.Equal(t, wideWidthM, camera.GetMaxViewWidth(aspectRatio))
+		require.NotEmpty(t, camera.GetFootprint(aspectRatio, thermal.Visibility{MaxViewWidthM: wideWidthM + 1}))
+		require.Empty(t, camera.GetFootprint(aspectRatio, thermal.Visibility{MaxViewWidthM: wideWidthM - 1}))
+	}
+}
+
+func TestUncertaintyCoversTheExtrapolationOfThePosition(t *testing.T) {
+	history, now := PoseHistory{Mount: Mount{DelayMS: new(0)}}, time.Unix(1000, 0)
+	history.AddSample(now, thermal.Position(testOrigin), autopilot.Pose{ExtrapolationErrorM: 40})
+	camera := history.FindCamera(now, 0, 0)
+	require.GreaterOrEqual(t, camera.PositionErrorM, 40.0)
+	require.Contains(t, camera.Unverified, reasonStalePosition)
+}
