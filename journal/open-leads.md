@@ -41,7 +41,6 @@ Unless a line says otherwise, these come from reading the code of 843f9177, and 
 
 - A stream whose frames are all blank or in visible light shows no fault.
 - Damaged frames gave a second finding for one person, in two single runs.
-- Stopping a video soon after a restart finishes it with only the new pass's frames, and so omits people who were reported.
 - A read error in a subtitle track is ignored, and a camera then records the video as done without positions.
 - `submit` names a live stream's gaps only at its end, and an urgent video waits for a decoder in the order of arrival.
 - Not run: mediamtx and `rtsps`, the packages for ATAK and WinTAK, mission downloads, the API's connection limits, `withdraw` beside a running `submit`, and a camera's `jobs?state=`.
@@ -57,7 +56,6 @@ Unless a line says otherwise, these come from reading the code of 843f9177, and 
 **From writing the known issues' tests**
 
 - The closure of a finding did not reach, within 30 s, a rescuer of another team whom its report had named as a recipient. That was seen in process, and not examined.
-- The TAK gateway has no text of its own for the closure of a finding without a position. The reporting team gets the post's response as chat, so no test showed a fault.
 
 **From the work on overload**
 

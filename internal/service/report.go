@@ -33,6 +33,7 @@ type Reporter struct {
 	blocked          ordered.Map[job.ID, *preparedReport]
 	blockingError    error // the latest refusal
 	isRetryScheduled bool
+	lostWithdrawals  *[]lostReport // nil until they have been read after the catch-up
 }
 
 func (r *Reporter) observeReports() {
@@ -89,7 +90,9 @@ func (r *Reporter) reportOutcome(status job.Status) {
 		case final.IsReported:
 			r.handheld.Jobs.setDueFlag(status.IdempotencyKey, false)
 		default:
-			r.sendUnlessLogged(final, func() { r.buildReport(final, result, cached, sentPictures, false) })
+			r.sendUnlessLogged(final, func() {
+				r.sendUnlessWithdrawnBefore(final, len(result.Detections), func() { r.buildReport(final, result, cached, sentPictures, false) })
+			})
 		}
 	})
 }

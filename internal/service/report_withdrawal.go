@@ -32,6 +32,9 @@ func (u User) WithdrawReport(ctx context.Context, id string) (Job, error) {
 	if err == nil {
 		err = u.WithdrawJob(ctx, id)
 	}
+	if err == nil {
+		_, err = u.withdrawLostReports(ctx, func(report lostReport) bool { return report.hasImageOf(current) })
+	}
 	if err != nil {
 		return Job{}, err
 	}
@@ -52,6 +55,11 @@ func (u User) WithdrawUnsharedJobs(ctx context.Context, batch string) (int, erro
 
 func (u User) withdrawSelected(ctx context.Context, batch string, isSelected func(Job) bool) (int, error) {
 	jobCount, withdrawnCount, err := u.withdrawJobs(ctx, batch, isSelected)
+	if err == nil {
+		var lostCount int
+		lostCount, err = u.withdrawLostReports(ctx, func(report lostReport) bool { return report.Batch == batch })
+		jobCount, withdrawnCount = jobCount+lostCount, withdrawnCount+lostCount
+	}
 	if err == nil && jobCount == 0 {
 		return 0, fmt.Errorf("batch %q %w among the jobs of %s", batch, ErrNotFound, u.GetContact().Callsign)
 	}

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/mission/event"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 )
@@ -16,3 +18,6 @@ func MatchKind(value []byte, kind event.Kind) (message.ID, bool) {
 	}
 	return stored.ID, stored.Kind == kind
 }
+
+// GetAuthorPrefix returns what begins the keys of the stored events of author.
+func GetAuthorPrefix(author mesh.NodeID) string { return string(wire.Buffer(eventPrefix).Node(author)) }

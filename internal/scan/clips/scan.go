@@ -66,6 +66,14 @@ func (l *Library) scanVideo(ctx context.Context, scanning *entry, stored record)
 	if err != nil && ctx.Err() != nil {
 		err = errStopped
 	}
+	if err != nil {
+		var listErr error
+		if report, listErr = l.addEarlierDetections(scanning, report, jobIDs); l.ctx.Err() != nil {
+			return false
+		} else if listErr != nil {
+			err = fmt.Errorf("%w; its earlier jobs cannot be listed, and may have found people: %w", err, listErr)
+		}
+	}
 	return l.finishVideo(scanning, applyOutcome(submitted, report, jobIDs, err), slices.Sorted(maps.Values(jobIDs)), isOutcomeFinal(err))
 }
 

@@ -26,6 +26,7 @@ type failure struct {
 func (w *watcher) noteOutcome(path string, state fileState, isFinished bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	w.hasOutcome[state.omitSidecar()] = true
 	if isFinished {
 		delete(w.failures, state)
 		return
@@ -50,16 +51,39 @@ func (w *watcher) releaseFailedFiles() {
 
 // describeFailures returns an error that names each file that the next run must scan, or nil.
 func (w *watcher) describeFailures() error {
-	var paths []string
+	var failedPaths, unfinishedPaths []string
 	for failed := range maps.Values(w.failures) {
-		paths = append(paths, fmt.Sprintf("%q", failed.path))
+		failedPaths = append(failedPaths, fmt.Sprintf("%q", failed.path))
 	}
-	if len(paths) == 0 {
-		return nil
+	finishedVersions := w.journal.listFinishedVersions(func(digest string) bool {
+		_, isDoubted := w.doubtedDigests.Load(digest)
+		return !isDoubted
+	})
+	for state, path := range w.listedPaths {
+		if state.version != "" && !w.hasOutcome[state.omitSidecar()] && !finishedVersions[state.version] {
+			unfinishedPaths = append(unfinishedPaths, fmt.Sprintf("%q", path))
+		}
 	}
-	slices.Sort(paths)
-	return fmt.Errorf("the scan of %s has %w; the next run tries again", strings.Join(paths, ", "), batch.ErrFailed)
+	slices.Sort(failedPaths)
+	slices.Sort(unfinishedPaths)
+	var errs []error
+	if len(failedPaths) > 0 {
+		errs = append(errs, fmt.Errorf("the scan of %s has %w; the next run tries again", strings.Join(failedPaths, ", "), batch.ErrFailed))
+	}
+	if len(unfinishedPaths) > 0 {
+		errs = append(errs, unfinishedError(unfinishedPaths))
+	}
+	return errors.Join(errs...)
 }
+
+// unfinishedError holds the quoted paths of the files that had no outcome at the end of a run.
+type unfinishedError []string
+
+func (e unfinishedError) Error() string {
+	return fmt.Sprintf("NO RESULT yet for %s; the next run continues", strings.Join(e, ", "))
+}
+
+func (unfinishedError) Unwrap() error { return batch.ErrFailed }
 
 // isRepeatedFailure reports whether the table has a row with the failure of result, which then gets only a notice.
 func (w *watcher) isRepeatedFailure(result batch.Result, entry journalEntry) bool {

@@ -211,3 +211,16 @@ func (j *journal) isRepeatedFailure(entry journalEntry) bool {
 }
 
 func (j *journal) getFirstJobID(digest string) string { return j.getState(digest).firstJobID }
+
+// listFinishedVersions returns the files that have had their row or notice, among the contents whose digest isSelected.
+func (j *journal) listFinishedVersions(isSelected func(digest string) bool) map[fileVersion]bool {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	versions := map[fileVersion]bool{}
+	for digest, state := range j.contents {
+		for _, version := range state.versions {
+			versions[version] = versions[version] || isSelected(digest)
+		}
+	}
+	return versions
+}

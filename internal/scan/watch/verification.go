@@ -133,6 +133,7 @@ func (w *watcher) verifyJournal(ctx context.Context) (isVerified bool) {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
 		clear(w.isClaimed)
+		clear(w.hasOutcome)
 	}
 	return err == nil
 }

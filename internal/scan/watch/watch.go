@@ -25,6 +25,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/compute/video"
 	"github.com/vuhara/swarmnet/internal/scan/batch"
+	"github.com/vuhara/swarmnet/internal/service"
 )
 
 // listingInterval is the time between two listings of the directory. A file is read once two listings in a row
@@ -56,6 +57,11 @@ type fileState struct {
 	changeTime, sidecarChangeTime unix.Timespec
 }
 
+// omitSidecar returns the part of s that changes only with the file itself.
+func (s fileState) omitSidecar() fileState {
+	return fileState{inode: s.inode, changeTime: s.changeTime}
+}
+
 type watcher struct {
 	*batch.Submitter
 	directory string
@@ -71,12 +77,15 @@ type watcher struct {
 	isSkipped map[string]bool
 	lastErr   string
 	failures  map[fileState]failure
+	// listedPaths holds the files of the latest listing, and hasOutcome those of them that this run has finished or failed.
+	listedPaths map[fileState]string
+	hasOutcome  map[fileState]bool // by omitSidecar
 	// incompleteSince holds when each file was first found to be incomplete.
 	incompleteSince map[fileState]time.Time
 }
 
-// ScanDirectory returns after an error that no single file causes, or when ctx ends. Its error then names the files that have failed
-// for another reason than their content. It keeps its journal in
+// ScanDirectory returns after an error that no single file causes, or when ctx ends. Its error then names the files that are unfinished,
+// or have failed for another reason than their content. It keeps its journal in
 // stateDirectory, because a camera's card may be read-only.
 func ScanDirectory(ctx context.Context, options batch.Options, directory, stateDirectory string, output Output) (err error) {
 	if info, err := os.Stat(directory); err != nil || !info.IsDir() {
@@ -85,7 +94,7 @@ func ScanDirectory(ctx context.Context, options batch.Options, directory, stateD
 	options.AdoptsJobs, options.RetriesFailures = true, true
 	w := &watcher{
 		Submitter: batch.NewSubmitter(options), directory: directory, output: output, failures: map[fileState]failure{},
-		isClaimed: map[fileState]bool{}, isSkipped: map[string]bool{}, incompleteSince: map[fileState]time.Time{},
+		isClaimed: map[fileState]bool{}, hasOutcome: map[fileState]bool{}, isSkipped: map[string]bool{}, incompleteSince: map[fileState]time.Time{},
 	}
 	if w.journal, err = openJournal(ctx, options, directory, stateDirectory); err != nil {
 		return fmt.Errorf("open the journal of --watch: %w", err)
@@ -95,8 +104,8 @@ func ScanDirectory(ctx context.Context, options batch.Options, directory, stateD
 	if err := w.journal.restoreRows(output.RestoreRow); err != nil {
 		return fmt.Errorf("repeat the rows of earlier runs: %w", err)
 	}
-	if err := w.loadDoubtedDigests(ctx); err != nil {
-		w.OnNotice(fmt.Sprintf("warning: images whose results are in doubt may not be scanned again: %v", err))
+	if err := w.applyCorrections(ctx); err != nil {
+		w.OnNotice(fmt.Sprintf("warning: earlier rows may lack corrections, and files whose results are in doubt may not be scanned again: %v", err))
 	}
 	w.OnNotice(fmt.Sprintf("Watching %s; press Ctrl-C to stop.", directory))
 	group, ctx := errgroup.WithContext(ctx)
@@ -118,14 +127,6 @@ func ScanDirectory(ctx context.Context, options batch.Options, directory, stateD
 	return w.describeFailures()
 }
 
-func (w *watcher) loadDoubtedDigests(ctx context.Context) error {
-	return visitJobs(ctx, w.Handheld, client.JobQuery{Findings: []client.Finding{client.FindingNotScanned}, OmitsSuperseded: true}, func(listed client.Job) {
-		if listed.IsInDoubt() {
-			w.doubtedDigests.Store(listed.InputSHA256, true)
-		}
-	})
-}
-
 // submitWritten starts a job for each new file that is as the previous listing found it, and returns this listing.
 func (w *watcher) submitWritten(ctx context.Context, group *errgroup.Group, previous map[string]fileVersion) map[string]fileVersion {
 	paths, skipped, _ := batch.ListFiles([]string{w.directory}) // the camera may have written nothing yet
@@ -135,19 +136,24 @@ func (w *watcher) submitWritten(ctx context.Context, group *errgroup.Group, prev
 			w.warnOnce(w.output.WriteSkipped(row))
 		}
 	}
-	current, isListed := map[string]fileVersion{}, map[fileState]bool{}
+	current, listedPaths := map[string]fileVersion{}, map[fileState]string{}
 	for _, path := range paths {
 		state := w.readState(path)
-		current[path], isListed[state] = state.version, true
+		current[path], listedPaths[state] = state.version, path
 		if state.version != "" && previous[path] == state.version && ctx.Err() == nil && w.setClaimed(state, true) {
 			group.Go(func() error { return w.finishFile(ctx, path, state) })
 		}
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	maps.DeleteFunc(w.isClaimed, func(state fileState, _ bool) bool { return !isListed[state] })
-	maps.DeleteFunc(w.incompleteSince, func(state fileState, _ time.Time) bool { return !isListed[state] })
-	maps.DeleteFunc(w.failures, func(state fileState, _ failure) bool { return !isListed[state] })
+	maps.DeleteFunc(w.isClaimed, func(state fileState, _ bool) bool { return listedPaths[state] == "" })
+	maps.DeleteFunc(w.incompleteSince, func(state fileState, _ time.Time) bool { return listedPaths[state] == "" })
+	maps.DeleteFunc(w.failures, func(state fileState, _ failure) bool { return listedPaths[state] == "" })
+	hasOutcome := map[fileState]bool{}
+	for state := range listedPaths {
+		hasOutcome[state.omitSidecar()] = w.hasOutcome[state.omitSidecar()]
+	}
+	w.listedPaths, w.hasOutcome = listedPaths, hasOutcome
 	return current
 }
 
@@ -240,16 +246,11 @@ func (w *watcher) submitFile(ctx context.Context, path string, state fileState) 
 	if video.IsVideo(path) {
 		return w.submitVideo(ctx, path, state, entry)
 	}
-	if _, isDoubted := w.doubtedDigests.Load(entry.Digest); !isDoubted {
-		if isFinished, err := w.skipFinished(path, state, entry); isFinished {
-			return err
-		}
+	if isFinished, err := w.skipFinished(path, state, entry); isFinished {
+		return err
 	}
 	key, earlierKey := w.formatKeys(entry.Digest)
-	if err = w.recordResult(ctx, w.SubmitImage(ctx, path, content, key, earlierKey), state, entry); err == nil {
-		w.doubtedDigests.Delete(entry.Digest)
-	}
-	return err
+	return w.recordResult(ctx, w.SubmitImage(ctx, path, content, key, earlierKey), state, entry)
 }
 
 // formatKeys returns the idempotency key of a content, and that of earlier releases if it differs. Theirs covered the deadline and the urgency.
@@ -257,7 +258,7 @@ func (w *watcher) formatKeys(digest string) (key, earlierKey string) {
 	request := w.Request
 	formatKey := func(deadline time.Duration, isUrgent bool) string {
 		options := fmt.Appendf(nil, "%q %q %v %v %v", request.IdempotencyKey, request.Kind, deadline, isUrgent, request.NoReport)
-		return "watch/" + batch.ComputeDigest(options) + "/" + digest
+		return service.WatchKeyPrefix + batch.ComputeDigest(options) + "/" + digest
 	}
 	if request.Deadline != 0 || request.Urgent {
 		earlierKey = formatKey(request.Deadline, request.Urgent)
@@ -286,7 +287,7 @@ func (w *watcher) shouldAwaitRest(path string, state fileState) bool {
 
 // skipFinished reports whether entry needs no scan. It tells the user once of each further name of a content.
 func (w *watcher) skipFinished(path string, state fileState, entry journalEntry) (isFinished bool, _ error) {
-	if !w.journal.isFinished(entry) {
+	if _, isDoubted := w.doubtedDigests.Load(entry.Digest); isDoubted || !w.journal.isFinished(entry) {
 		return false, nil
 	}
 	w.noteOutcome(path, state, true)
@@ -302,6 +303,7 @@ func (w *watcher) recordResult(ctx context.Context, result batch.Result, state f
 	if ctx.Err() != nil || result.Err != nil && !isFailureOfFile(result.Err) {
 		return result.Err
 	}
+	w.doubtedDigests.Delete(entry.Digest)
 	entry.IsPartial, entry.IsUnusable = result.HasFailed() && !result.IsUnusable, result.IsUnusable
 	// A damaged video waits for the next run, because each attempt decodes all of it.
 	w.noteOutcome(result.File, state, !entry.IsPartial || errors.Is(result.Err, batch.ErrInput))

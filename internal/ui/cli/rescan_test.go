@@ -11,10 +11,12 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/testbed/live/inprocess"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata"
+	"github.com/vuhara/swarmnet/internal/testbed/sampledata/samplevideo"
 )
 
 // doubtingJobs lets a test send a drone's doubt to Alpha1.
@@ -58,6 +60,38 @@ func TestImageWhoseResultIsInDoubtIsScannedAgain(t *testing.T) {
 			<-confirmed
 			latest = scanImage()
 			require.Equal(t, []any{doubtedID, client.FindingNobody}, []any{latest.RetryOf, latest.Finding}, name)
+		}
+	}
+}
+
+func TestRestartedWatchGivesACorrectedFileANewRow(t *testing.T) {
+	if delegateToChildProcess(t) {
+		return
+	}
+	jobs := &doubtingJobs{}
+	swarm := inprocess.Start(t, inprocess.Options{Adapt: func(member *service.Member) {
+		if member.ID == mesh.HandheldID(0) {
+			jobs.Jobs, member.Jobs = member.Jobs, jobs
+		}
+	}})
+	selectSwarm(t, swarm)
+	output, err := executor.Execute(t.Context(), executor.KindPerson, sampledata.PersonImage)
+	require.NoError(t, err)
+	for name, content := range map[string][]byte{"empty.jpg": sampledata.EmptyAerialImage, "empty.mp4": samplevideo.EncodeFlight(t, "empty.jpg", "-t", "1")} {
+		card := t.TempDir()
+		require.NoError(t, os.WriteFile(filepath.Join(card, name), content, 0o600))
+		watchUntil(t, card, 1, "--kind=person")
+		latest, err := swarm.Connect(inprocess.Alpha1).ListJobs(t.Context(), 1)
+		require.NoError(t, err)
+		confirmed := make(chan struct{})
+		swarm.CallOnLoop(func() {
+			final, err := jobs.Find(latest[0].ID)
+			assert.NoError(t, err)
+			jobs.handler(final, job.Correction{State: job.Corrected, Drone: mesh.DroneID(1), Output: output}, func() { close(confirmed) })
+		})
+		<-confirmed
+		if repeated := watchUntil(t, card, 1, "--kind=person")[0]; name == "empty.jpg" {
+			require.Equal(t, []any{latest[0].ID, client.FindingPeople}, []any{repeated.ID, repeated.Finding})
 		}
 	}
 }

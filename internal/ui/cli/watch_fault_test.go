@@ -219,7 +219,7 @@ func startInterruptibleWatch(t *testing.T, swarm *inprocess.Swarm, card string) 
 		root := newRootCommand(append([]string{"submit", "--kind=person", "--parallel=1", "--watch", card}, flags...)...)
 		root.SetOut(io.Discard)
 		root.SetErr(io.Discard)
-		require.NoError(t, root.ExecuteContext(ctx))
+		requireUnfinished(t, root.ExecuteContext(ctx), card)
 	}
 }
 
@@ -524,7 +524,7 @@ func interruptAtFirstFrame(t *testing.T, swarm *inprocess.Swarm, card string) {
 	root := newRootCommand("submit", "--kind=person", "--parallel=1", "--watch", card)
 	root.SetOut(io.Discard)
 	root.SetErr(io.Discard)
-	require.NoError(t, root.ExecuteContext(ctx))
+	requireUnfinished(t, root.ExecuteContext(ctx), card)
 }
 
 func TestWatchUsesTheCopyOfItsSidecarAfterAnInterruptionBeforeTheFirstResponse(t *testing.T) {
@@ -647,7 +647,7 @@ func interruptParallelRequests(t *testing.T, swarm *inprocess.Swarm, card, dropp
 	root := newRootCommand(append([]string{"submit", "--parallel=3", "--watch", card}, flags...)...)
 	root.SetOut(io.Discard)
 	root.SetErr(io.Discard)
-	require.NoError(t, root.ExecuteContext(ctx))
+	requireUnfinished(t, root.ExecuteContext(ctx), card)
 }
 
 func TestWithdrawalDoesNotMuteAnotherVideoWhoseFirstRequestWasLost(t *testing.T) {

@@ -5,9 +5,11 @@ import (
 	"context"
 	"encoding/csv"
 	"encoding/json"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -36,7 +38,14 @@ func selectSwarm(t *testing.T, swarm *inprocess.Swarm) (profileDirectory string)
 	return profileDirectory
 }
 
-// watchUntil runs submit --watch until it has printed count jobs. The command may fail only by naming a file whose line has an error.
+// requireUnfinished checks the error of a --watch that was interrupted before a file in directory had its result.
+func requireUnfinished(t *testing.T, err error, directory string) {
+	require.ErrorContains(t, err, `NO RESULT yet for "`+directory)
+	require.Equal(t, 4, cli.GetExitCode(err))
+}
+
+// watchUntil runs submit --watch until it has printed count jobs. The command may fail only by naming a file whose line
+// has an error, or one that has no line, such as a copy that it has not read yet.
 func watchUntil(t *testing.T, directory string, count int, flags ...string) (jobs []client.Job) {
 	ctx, cancel := context.WithCancel(inprocess.NewContext(t))
 	defer cancel()
@@ -46,6 +55,7 @@ func watchUntil(t *testing.T, directory string, count int, flags ...string) (job
 	root.SetErr(io.Discard)
 	go func() { writer.CloseWithError(root.ExecuteContext(ctx)) }()
 	lines, failedPath := bufio.NewScanner(reader), ""
+	var printedPaths []string
 	for lines.Scan() {
 		var job client.Job
 		require.NoError(t, json.Unmarshal(lines.Bytes(), &job))
@@ -54,11 +64,16 @@ func watchUntil(t *testing.T, directory string, count int, flags ...string) (job
 		if require.NoError(t, json.Unmarshal(lines.Bytes(), &line)); line.Error != "" {
 			failedPath = line.File
 		}
+		printedPaths = append(printedPaths, line.File)
 		if len(jobs) == count {
 			cancel()
 		}
 	}
-	if err := lines.Err(); err != nil {
+	failures, unfinished, _ := strings.Cut(fmt.Sprint(lines.Err()), "NO RESULT yet")
+	for _, path := range printedPaths {
+		require.NotContains(t, unfinished, strconv.Quote(path))
+	}
+	if err := lines.Err(); err != nil && failures != "" {
 		require.NotEmpty(t, failedPath, "%v", err)
 		require.ErrorContains(t, err, failedPath+`" has failed`)
 	}

@@ -36,7 +36,7 @@ func TestWatchReplacesASidecarThatNoJobHasUsed(t *testing.T) {
 	root := newRootCommand("submit", "--kind=person", "--parallel=1", "--watch", card)
 	root.SetOut(io.Discard)
 	root.SetErr(io.Discard)
-	require.NoError(t, root.ExecuteContext(ctx))
+	requireUnfinished(t, root.ExecuteContext(ctx), card)
 	require.Empty(t, listJobs(t, swarm))
 
 	corrected := bytes.ReplaceAll(samplevideo.FormatTelemetry(), []byte("gb_yaw: 0.0"), []byte("gb_yaw: 12.5"))

@@ -118,7 +118,7 @@ func (m *mapState) sendFindings(ctx context.Context) error {
 }
 
 // sendUnlocatedFindings sends the most probable of the likely findings without a position as chat, and their
-// withdrawals. TAK shows a repeated message ID once.
+// withdrawals and dismissals. TAK shows a repeated message ID once.
 func (m *mapState) sendUnlocatedFindings(ctx context.Context) error {
 	query := incident.Query{
 		Kind: fold.KindSurvivor, Status: incident.StatusOpen, IsUnlocated: true, MinProbability: fold.AlarmProbability, ChangedAfter: m.findingChangeCount,
@@ -128,6 +128,12 @@ func (m *mapState) sendUnlocatedFindings(ctx context.Context) error {
 	if query.Status = incident.StatusEnded; !m.isConnected {
 		query.Order, query.Group, query.Limit = "", "", client.MaxPageLimit
 	}
+	if err == nil {
+		err = m.sendFindingChat(ctx, query)
+	}
+	// The post's response has no chat of its own; see describeResponse.
+	query.Status, query.Verdict = string(client.ResponseClosed), string(client.VerdictNotPerson)
+	query.Order, query.Group, query.Limit, query.MinProbability = "", "", client.MaxPageLimit, 0
 	if err == nil {
 		err = m.sendFindingChat(ctx, query)
 	}
@@ -147,7 +153,11 @@ func (m *mapState) sendFindingChat(ctx context.Context, query incident.Query) er
 		}
 	}
 	sentIDs, err := s.chatFindingIDs.addUIDs(ctx, s.handheld, chatFindingStateName, opened)
-	if query.Status == incident.StatusEnded && !m.isConnected { // a new connection needs only the ends of what a device has had
+	if err == nil && query.Verdict != "" && list.MatchCount > len(list.Incidents) && len(sentIDs) > 0 { // a large batch was dismissed
+		query.MessageIDs = sentIDs
+		list, err = s.incidents.ListIncidents(ctx, query)
+	}
+	if query.Status == incident.StatusEnded && !m.isConnected || query.Verdict != "" { // only the ends of what a device has had
 		list.Incidents = slices.DeleteFunc(list.Incidents, func(record *fold.Incident) bool { return !slices.Contains(sentIDs, record.ID) })
 		list.MatchCount = len(list.Incidents)
 	}
@@ -155,6 +165,8 @@ func (m *mapState) sendFindingChat(ctx context.Context, query incident.Query) er
 		id, text, sender := record.ID, describeFinding(record), record.GetContact(s.handheld.GetRoster())
 		if record.State == fold.StateWithdrawn {
 			id, text = id+"-withdrawn", "Survivor report withdrawn. "+describeScan(record)+"."
+		} else if !record.IsOpen() {
+			id, text = fmt.Sprintf("%s-dismissed-%d", id, len(record.Actions)), "Survivor report dismissed by the command post: not a person. "+describeScan(record)+"."
 		}
 		if record.Batch != nil {
 			text += fmt.Sprintf(" Its batch has %d more.", record.Batch.IncidentCount-1)

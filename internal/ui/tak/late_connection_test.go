@@ -1,6 +1,7 @@
 package tak
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -29,4 +30,26 @@ func TestReconnectionGetsTheWithdrawalOfAFindingThatWasSentAsChat(t *testing.T) 
 	sendPayload(t, swarm, client.SurvivorReport{JobID: "a", IsWithdrawn: true})
 	sendContent(t, swarm, inprocess.Alpha1, client.Content{Text: "barrier"})
 	require.Contains(t, connectDevice(t, address, "first").expectEvent(typeChat).Detail.Remarks.value.Text, "Survivor report withdrawn")
+}
+
+func TestDeviceGetsTheDismissalOfAFindingThatWasSentAsChat(t *testing.T) {
+	t.Parallel()
+	swarm := inprocess.Start(t, inprocess.Options{})
+	address := startGateway(t, swarm, inprocess.Alpha1)
+	first := connectDevice(t, address, "first")
+	content, err := client.NewContent(client.SurvivorReport{JobID: "a", DetectionCount: 1, Probability: 0.97})
+	require.NoError(t, err)
+	report, err := swarm.Connect(inprocess.Alpha2).SendMessage(t.Context(), client.MessageRequest{To: []string{inprocess.Alpha1, inprocess.CommandPost}, Content: content})
+	require.NoError(t, err)
+	_, err = swarm.Connect(inprocess.Alpha2).AwaitMessage(inprocess.NewContext(t), report.ID, client.MessageDelivered)
+	require.NoError(t, err)
+	require.Contains(t, first.expectEvent(typeChat).Detail.Remarks.value.Text, "97%")
+	content, err = client.NewContent(client.Response{MessageIDs: []string{report.ID}, Sequence: 1, Status: client.ResponseClosed, Verdict: client.VerdictNotPerson})
+	require.NoError(t, err)
+	_, err = swarm.Connect(inprocess.CommandPost).SendMessage(t.Context(), client.MessageRequest{To: []string{inprocess.Alpha1}, Content: content})
+	require.NoError(t, err)
+	for !strings.Contains(first.expectEvent(typeChat).Detail.Remarks.value.Text, "dismissed") { // the finding may be repeated
+	}
+	require.NoError(t, first.connection.Close())
+	require.Contains(t, connectDevice(t, address, "first").expectEvent(typeChat).Detail.Remarks.value.Text, "dismissed")
 }

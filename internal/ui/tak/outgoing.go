@@ -122,7 +122,7 @@ func (s *session) writeChat(delivery message.Delivery) error {
 	return errors.Join(s.announceContact(sender, nil, now, now), s.writeTrackedEvent(newChat(sender, room, delivery.ID.String(), text, times.GetShownTime()), addCheckpoint))
 }
 
-// describeResponse returns "" for a response that only dismisses a finding, which the map shows.
+// describeResponse returns "" for a response that only dismisses a finding, which the map or sendUnlocatedFindings shows.
 func describeResponse(body []byte) string {
 	var response client.Response
 	if json.Unmarshal(body, &response) != nil || response.Verdict == client.VerdictNotPerson && response.Assignee == "" && response.Text == "" {
