@@ -44,6 +44,16 @@ func (o *Outbox) postMessage(posted postedMessage) <-chan SendResult {
 	return result
 }
 
+// FindMessageID returns the ID of the outbox's message with idempotencyKey, or "" if it has none.
+func (o *Outbox) FindMessageID(ctx context.Context, idempotencyKey string) (string, error) {
+	return readOnLoop(ctx, o.handheld, func() (string, error) {
+		if sent, isFound := o.member.Messages.GetByKey(idempotencyKey); isFound {
+			return sent.ID.String(), nil
+		}
+		return "", nil
+	})
+}
+
 // postedMessage is a request whose idempotency key is being looked up.
 type postedMessage struct {
 	request message.Request

@@ -11,4 +11,8 @@ The time in which a frame waits for the swarm does not count. The 8 s of other r
 
 **Tests.** `TestStalledDecoderIsAFaultAndIsStartedAgain`.
 
-**Open.** A read that blocks in the drone's own process, or that a signal cannot end, raises the fault but still delays the other videos. `docs/known-issues.md` lists it.
+**Reads that nothing ends.** A read that blocked in the drone's own process raised the fault, but still held the other videos for as long as it lasted. Each read of a video now runs in a goroutine, which the camera abandons
+after 8 s without progress, or 8 s after it has ended the decoder. That file is not read again until the goroutine returns, so each stalled file costs one thread and one delay.
+Scanning videos in parallel was rejected: each decoder takes a core of the drone. The test is `TestStalledVideoDoesNotBlockTheOtherVideos`.
+
+**Open.** A stalled listing or `stat` still holds every file, with a fault.

@@ -72,20 +72,29 @@ func (d *Directory) submitClip(ctx context.Context, file *watchedFile) error {
 	if err := cmp.Or(err, video.CheckPrograms()); err != nil {
 		return err
 	}
-	stopWatch := d.watchForStall(file.path)
-	defer stopWatch()
-	sidecarErr := file.identifySidecar(ctx)
+	sidecar, err := readUnlessStalled(ctx, d, file.path, func(func()) fileDigest { return identifySidecar(ctx, file.path) })
+	if err != nil {
+		file.setReadError(err)
+		return nil
+	}
+	file.sidecarDigest = sidecar.digest
 	if !state.IsDone || state.lacksSidecar(file) {
 		if d.isOriginalWaiting(file) {
 			file.retryAt = time.Now()
 			return nil
 		}
 		age, paths := time.Since(file.listedAt), append(video.ListSidecarPaths(file.path), file.path)
-		if age < clipSettleDelay || age < batch.IncompleteTimeout && (slices.ContainsFunc(paths, batch.IsOpenForWriting) || !video.IsReadable(ctx, file.path)) {
+		isIncomplete, err := readUnlessStalled(ctx, d, file.path, func(func()) bool {
+			return age < clipSettleDelay || age < batch.IncompleteTimeout && (slices.ContainsFunc(paths, batch.IsOpenForWriting) || !video.IsReadable(ctx, file.path))
+		})
+		if err != nil {
+			file.setReadError(err)
+			return nil
+		}
+		if isIncomplete {
 			file.retryAt = time.Now().Add(clipSettleDelay)
 			return nil
 		}
-		stopWatch()
 		state, err = d.submitFrames(ctx, file, name)
 		if file.setReadError(err); err != nil {
 			return nil
@@ -101,8 +110,8 @@ func (d *Directory) submitClip(ctx context.Context, file *watchedFile) error {
 	if state.Fault != "" {
 		file.fault = fmt.Errorf("%s: %s", file.path, state.Fault)
 	}
-	if errors.Is(sidecarErr, video.ErrForeignSidecar) {
-		file.fault = errors.Join(file.fault, fmt.Errorf("%s: %w", file.path, sidecarErr))
+	if errors.Is(sidecar.err, video.ErrForeignSidecar) {
+		file.fault = errors.Join(file.fault, fmt.Errorf("%s: %w", file.path, sidecar.err))
 	}
 	return nil
 }
@@ -113,18 +122,22 @@ type sidecarVersion struct {
 	sizeBytes, modifiedAtNS int64
 }
 
-// identifySidecar sets f.sidecarDigest, which is "" without a usable file. A read error counts as a change, so that the video's reader tries again.
-func (f *watchedFile) identifySidecar(ctx context.Context) error {
-	content, err := video.Sidecar{}.ReadUsable(ctx, f.path)
+// fileDigest is the outcome of reading a file.
+type fileDigest struct {
+	digest string
+	err    error
+}
+
+// identifySidecar returns the digest "" without a usable file. A read error counts as a change, so that the video's reader tries again.
+func identifySidecar(ctx context.Context, clipPath string) fileDigest {
+	content, err := video.Sidecar{}.ReadUsable(ctx, clipPath)
 	switch {
 	case content != nil:
-		f.sidecarDigest = fmt.Sprintf("%x", sha256.Sum256(content))
+		return fileDigest{fmt.Sprintf("%x", sha256.Sum256(content)), err}
 	case err == nil || errors.Is(err, video.ErrForeignSidecar):
-		f.sidecarDigest = ""
-	default:
-		f.sidecarDigest = "unreadable"
+		return fileDigest{"", err}
 	}
-	return err
+	return fileDigest{"unreadable", err}
 }
 
 func getSidecarVersion(clipPath string) sidecarVersion {
@@ -149,16 +162,14 @@ func (d *Directory) isOriginalWaiting(file *watchedFile) bool {
 // submitFrames returns an error if the file or the store cannot be read, or a frame cannot be submitted. It returns a
 // state without IsDone if another attempt may decode more of the video.
 func (d *Directory) submitFrames(ctx context.Context, file *watchedFile, name string) (clipState, error) {
-	stopWatch := d.watchForStall(file.path)
-	digest, err := batch.ComputeFileDigestWithProgress(ctx, file.path, func() {
-		stopWatch()
-		stopWatch = d.watchForStall(file.path)
+	content, err := readUnlessStalled(ctx, d, file.path, func(onProgress func()) (content fileDigest) {
+		content.digest, content.err = batch.ComputeFileDigestWithProgress(ctx, file.path, onProgress)
+		return content
 	})
-	stopWatch()
-	if err != nil {
+	if err := cmp.Or(err, content.err); err != nil {
 		return clipState{}, err
 	}
-	stateName := clipStatePrefix + digest
+	stateName := clipStatePrefix + content.digest
 	state, err := d.loadClipState(ctx, stateName)
 	if state.IsDone && !state.lacksSidecar(file) || err != nil {
 		return state, err
@@ -166,6 +177,6 @@ func (d *Directory) submitFrames(ctx context.Context, file *watchedFile, name st
 	if state.lacksSidecar(file) {
 		state = clipState{}
 	}
-	reading := clipReading{directory: d, file: file, name: name, digest: digest, stateName: stateName, state: state}
+	reading := clipReading{directory: d, file: file, name: name, digest: content.digest, stateName: stateName, state: state}
 	return reading.submitMissingFrames(ctx)
 }

@@ -80,6 +80,7 @@ func (r *clipReading) decodeFrames(ctx context.Context, visit func(video.Frame))
 	r.gaps = nil
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	var visitMutex sync.Mutex  // keeps an abandoned reader from visiting a frame after the return
 	var isVisiting atomic.Bool // the decoder then waits for the swarm
 	timeout := cmp.Or(r.directory.decoderTimeout, defaultDecoderTimeout)
 	watchdog := time.AfterFunc(timeout, func() {
@@ -92,6 +93,11 @@ func (r *clipReading) decodeFrames(ctx context.Context, visit func(video.Frame))
 	reader := video.Reader{
 		Source: r.file.path,
 		OnFrame: func(frame video.Frame) {
+			visitMutex.Lock()
+			defer visitMutex.Unlock()
+			if ctx.Err() != nil {
+				return
+			}
 			hasFrame = true
 			isVisiting.Store(true)
 			visit(frame)
@@ -104,7 +110,15 @@ func (r *clipReading) decodeFrames(ctx context.Context, visit func(video.Frame))
 			r.gaps = video.AddGap(r.gaps, gap)
 		},
 	}
-	_, err := reader.ReadFrames(video.WithProgress(ctx, func() { watchdog.Reset(timeout) }))
+	err, detachedErr := runDetached(ctx, r.directory, r.file.path, stallTimeout, func() error {
+		_, err := reader.ReadFrames(video.WithProgress(ctx, func() { watchdog.Reset(timeout) }))
+		return err
+	})
+	visitMutex.Lock()
+	defer visitMutex.Unlock()
+	if detachedErr != nil {
+		return detachedErr
+	}
 	if ctx.Err() == nil && (!hasFrame || errors.Is(err, video.ErrDecoderKilled)) {
 		return cmp.Or(err, errors.New("the video has no frame"))
 	}

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/compute/video"
@@ -54,6 +55,7 @@ type Directory struct {
 	files          map[string]*watchedFile // those of the latest listing, by path
 	waiting        []*watchedFile          // oldest first
 	decoderTimeout time.Duration           // defaultDecoderTimeout if it is zero
+	blockedPaths   *sync.Map               // the videos that are being read; see runDetached
 	nextListing    time.Time
 	listingError   error
 }

@@ -3,6 +3,8 @@ package camera
 import (
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -11,7 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/vuhara/swarmnet/internal/scan/batch"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
+	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata/samplevideo"
 )
 
@@ -56,13 +58,34 @@ func TestStalledReadOfAVideoIsAFault(t *testing.T) {
 	require.ErrorContains(t, fault, "has not answered")
 }
 
-func TestKnownIssueStalledVideoDelaysTheOtherVideos(t *testing.T) {
-	knownissue.Expect(t, "a camera reads one video at a time")
+func TestStalledVideoDoesNotBlockTheOtherVideos(t *testing.T) {
+	t.Parallel()
 	c, clip := newVideoCamera(t), samplevideo.EncodeFlight(t, "person.jpg", "-sn")
 	c.writeFile("a.mp4", clip, flightStart)
-	c.writeFile("b.mp4", clip, flightStart.Add(time.Minute))
-	requestCount, _ := scanStalledVideo(t, c, "b.mp4")
-	require.Positive(t, requestCount)
+	c.writeFile("b.mp4", append(clip, 0), flightStart.Add(time.Minute))
+	require.NoError(t, c.directory.listFiles(time.Now()))
+	for _, file := range c.directory.files {
+		file.listedAt = time.Now().Add(-batch.IncompleteTimeout)
+	}
+	stalled := c.directory.files[filepath.Join(c.path, "b.mp4")]
+	leased, err := os.Open(stalled.path)
+	require.NoError(t, err)
+	_, err = unix.FcntlInt(leased.Fd(), unix.F_SETLEASE, unix.F_WRLCK)
+	require.NoError(t, err)
+	hasFrameOf := func(name string) bool {
+		return slices.ContainsFunc(c.requests, func(request service.JobRequest) bool { return strings.HasPrefix(request.Name, name) })
+	}
+	require.NoError(t, c.directory.SubmitFiles(t.Context()))
+	require.ErrorIs(t, stalled.readError, errReadStalled)
+	require.ErrorContains(t, c.directory.SubmitFiles(t.Context()), "b.mp4")
+	require.True(t, hasFrameOf("a.mp4"))
+	require.False(t, hasFrameOf("b.mp4"))
+
+	require.NoError(t, leased.Close())
+	require.Eventually(t, func() bool {
+		return c.directory.submitClip(t.Context(), stalled) == nil && stalled.isDone
+	}, 2*time.Minute, 20*time.Millisecond)
+	require.NoError(t, stalled.readError)
 }
 
 func TestStalledDecoderIsAFaultAndIsStartedAgain(t *testing.T) {

@@ -1,9 +1,12 @@
 package tak
 
 import (
+	"bytes"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,6 +17,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/identity"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/service"
+	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/testbed/live/inprocess"
 )
 
@@ -194,5 +198,36 @@ func TestDeliveredMarkOutlastsAReconnectionAndTheGateway(t *testing.T) {
 			other.sendChat("later", "swarmnet-h1", "later")
 			require.Equal(t, "later", other.expectEvent(typeChatDelivered).UID, "a device gets only its own marks")
 		})
+	}
+}
+
+func TestDeliveredMarkOutlastsTheLossOfEachWriteAfterItsMessage(t *testing.T) {
+	t.Parallel()
+	var durableMarks atomic.Pointer[[]byte] // at the write of the message
+	var latestMarks []byte
+	swarm := inprocess.Start(t, inprocess.Options{Uncovered: inprocess.Alpha2, WrapStore: func(inner store.Store) store.Store {
+		return observedStore{inner, func(operation store.Operation, _ bool) {
+			if strings.HasSuffix(operation.Key, markStateName) {
+				latestMarks = slices.Clone(operation.Value)
+			} else if bytes.Contains(operation.Value, []byte("Bridge down")) {
+				durableMarks.CompareAndSwap(nil, new(latestMarks))
+			}
+		}}
+	}})
+	device := connectDevice(t, startGateway(t, swarm, inprocess.Alpha1), "first")
+	device.sendChat("barrier", "swarmnet-h2", "barrier")
+	device.expectEvent(typeChatDelivered) // the marks are loaded
+	device.awaitPong()
+	device.sendChat("last", "swarmnet-h1", "Bridge down")
+	records := swarm.GetHandheld(inprocess.Alpha1).Records
+	require.Eventually(t, func() bool {
+		saved, err := records.LoadState(t.Context(), markStateName)
+		return err == nil && bytes.Contains(saved, []byte(`"last"`)) && !bytes.Contains(saved, []byte("message_key")) && !bytes.Contains(saved, []byte("barrier"))
+	}, inprocess.Timeout, 10*time.Millisecond)
+	device.closeAndWait()
+	require.NoError(t, records.WriteState(t.Context(), markStateName, *durableMarks.Load()))
+	device = connectDevice(t, startGateway(t, swarm, inprocess.Alpha1), "first")
+	swarm.SetCoverage(inprocess.Alpha2, true)
+	for device.expectEvent(typeChatDelivered).UID != "last" { // the saved marks may still have the barrier's
 	}
 }

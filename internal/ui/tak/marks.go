@@ -27,6 +27,8 @@ type pendingMark struct {
 	DeviceID  string `json:"device_id"` // see session.getDeviceID
 	ChatID    string `json:"chat_id"`
 	MessageID string `json:"message_id"`
+	// MessageKey, the idempotency key, replaces MessageID until the message is on disk, so that the mark is there first.
+	MessageKey string `json:"message_key,omitempty"`
 }
 
 // markList holds a gateway's pending marks across connections and restarts.
@@ -48,36 +50,49 @@ func (l *markList) listMarks(ctx context.Context, handheld service.User) ([]pend
 	if err != nil {
 		return nil, nil, err
 	}
+	_ = json.Unmarshal(saved, &marks) // there is none before the first direct chat
+	for index, mark := range marks {
+		if mark.MessageKey != "" {
+			marks[index] = pendingMark{DeviceID: mark.DeviceID, ChatID: mark.ChatID}
+			if marks[index].MessageID, err = handheld.Outbox.FindMessageID(ctx, mark.MessageKey); err != nil {
+				return nil, nil, err
+			}
+		}
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.changed == nil {
-		l.changed = make(chan struct{})
-		_ = json.Unmarshal(saved, &l.marks) // there is none before the first direct chat
+		l.changed, l.marks = make(chan struct{}), slices.DeleteFunc(marks, func(mark pendingMark) bool { return mark.MessageID == "" })
 	}
 	return slices.Clone(l.marks), l.changed, nil
 }
 
 func (l *markList) addMark(ctx context.Context, handheld service.User, added pendingMark) {
-	if _, _, err := l.listMarks(ctx, handheld); err != nil || len(added.ChatID) > maxChatIDBytes {
-		return // only a process that is stopping fails to load it
+	if _, _, err := l.listMarks(ctx, handheld); err == nil { // only a process that is stopping fails to load it
+		l.addMarkIfLoaded(handheld, added)
 	}
+}
+
+// addMarkIfLoaded does not wait for the disk.
+func (l *markList) addMarkIfLoaded(handheld service.User, added pendingMark) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if !slices.Contains(l.marks, added) {
+	if l.changed != nil && len(added.ChatID) <= maxChatIDBytes && !slices.Contains(l.marks, added) {
 		l.marks = append(l.marks[max(0, len(l.marks)+1-maxPendingMarks):], added)
 		l.saveMarks(handheld)
 	}
 }
 
-// removeMarks takes results of listMarks.
 func (l *markList) removeMarks(handheld service.User, removed []pendingMark) {
 	if len(removed) == 0 {
 		return
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.marks = slices.DeleteFunc(l.marks, func(mark pendingMark) bool { return slices.Contains(removed, mark) })
-	l.saveMarks(handheld)
+	if l.changed != nil {
+		l.marks = slices.DeleteFunc(l.marks, func(mark pendingMark) bool { return slices.Contains(removed, mark) })
+		l.saveMarks(handheld)
+	}
 }
 
 // saveMarks needs the mutex.
@@ -107,7 +122,7 @@ func (s *session) forwardMarks(ctx context.Context) error {
 			}
 		}
 		for _, mark := range marks {
-			if cancellations[mark] == nil && s.isOrigin(mark.DeviceID) {
+			if cancellations[mark] == nil && mark.MessageID != "" && s.isOrigin(mark.DeviceID) {
 				waiterCtx, cancelWaiter := context.WithCancel(ctx)
 				cancellations[mark] = cancelWaiter
 				waiters.Go(func() { s.awaitReceipt(waiterCtx, mark) })

@@ -14,16 +14,22 @@ type pendingSend <-chan service.SendResult
 // one sync for each. chatID is TAK's ID of a direct chat message, which gets a delivery receipt. It is empty otherwise.
 // ctx must outlast the connection, because the next one may get that receipt.
 func (s *session) postMessage(ctx context.Context, request message.Request, chatID string) {
+	keyed := pendingMark{ChatID: chatID, MessageKey: request.IdempotencyKey}
+	if chatID != "" {
+		keyed.DeviceID = s.getDeviceID()
+		s.marks.addMarkIfLoaded(s.handheld, keyed) // the message's sync makes it durable
+	}
 	var pending pendingSend = s.handheld.Outbox.PostMessage(request)
 	if chatID != "" {
-		posted, forwarded, deviceID := pending, make(chan service.SendResult, 1), s.getDeviceID()
+		posted, forwarded := pending, make(chan service.SendResult, 1)
 		pending = forwarded
 		go func() {
 			select {
 			case result := <-posted:
 				if result.Err == nil {
-					s.marks.addMark(ctx, s.handheld, pendingMark{deviceID, chatID, result.Status.ID.String()})
+					s.marks.addMark(ctx, s.handheld, pendingMark{DeviceID: keyed.DeviceID, ChatID: chatID, MessageID: result.Status.ID.String()})
 				}
+				s.marks.removeMarks(s.handheld, []pendingMark{keyed})
 				forwarded <- result
 			case <-ctx.Done():
 			}
