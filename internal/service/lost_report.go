@@ -39,8 +39,8 @@ func (r *Reporter) listLostReports(kind event.Kind, done func([]lostReport, erro
 	var ids []message.ID
 	ownEvents := r.member.Store.Read(store.KeyRange{Prefix: replica.GetAuthorPrefix(r.member.ID)})
 	r.service.config.Loop.Offload(func() {
-		for stored := range ownEvents { // the log repairs an unreadable one
-			if id, isMatched := replica.MatchKind(stored.Value, kind); isMatched {
+		for stored, err := range ownEvents {
+			if id, isMatched := replica.MatchKind(stored.Value, kind); err == nil && isMatched { // the log repairs an unreadable event
 				ids = append(ids, id)
 			}
 		}

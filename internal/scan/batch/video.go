@@ -51,6 +51,7 @@ func (s *Submitter) SubmitVideo(ctx context.Context, clip Video) Result {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var lastUnsafe, lastReported, lastScanned atomic.Pointer[client.Job]
+	var used findingLog
 	filter := withdrawalFilter{reports: clip.EarlierReports}
 	scanFrame := func(ctx context.Context, frame video.Frame) (executor.Result, error) {
 		request := template
@@ -63,6 +64,7 @@ func (s *Submitter) SubmitVideo(ctx context.Context, clip Video) Result {
 		scan, err := submitted.parseScan()
 		if err == nil {
 			lastScanned.Store(submitted.Job)
+			used.findings.Store(submitted.ID, submitted.Finding)
 		}
 		switch {
 		case IsUnreachable(err):
@@ -81,6 +83,10 @@ func (s *Submitter) SubmitVideo(ctx context.Context, clip Video) Result {
 	report, err := filter.scanVideo(ctx, clip.Source, clip.Sidecar, s.GetReadAheadCount(), scanFrame)
 	for attempt := 1; errors.Is(err, video.ErrDecoderKilled) && !video.IsStream(clip.Source) && attempt < video.MaxDecoderAttemptCount && ctx.Err() == nil; attempt++ {
 		report, err = filter.scanVideo(ctx, clip.Source, clip.Sidecar, s.GetReadAheadCount(), scanFrame) // the earlier frames find their jobs again
+	}
+	if report != nil && !video.IsStream(clip.Source) && ctx.Err() == nil && used.isOutdated(ctx, s.Handheld, template.Batch) {
+		s.OnNotice(result.File + ": the drones have corrected or doubted a frame's result, so the video is read again")
+		report, err = filter.scanVideo(ctx, clip.Source, clip.Sidecar, s.GetReadAheadCount(), scanFrame)
 	}
 	if _, isProblem := errors.AsType[*client.Problem](err); ctx.Err() != nil {
 		err = context.Cause(ctx)

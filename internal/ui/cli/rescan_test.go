@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -94,4 +95,39 @@ func TestRestartedWatchGivesACorrectedFileANewRow(t *testing.T) {
 			require.Equal(t, []any{latest[0].ID, client.FindingPeople}, []any{repeated.ID, repeated.Finding})
 		}
 	}
+}
+
+func TestVideoFollowsACorrectionThatArrivesDuringItsScan(t *testing.T) {
+	if delegateToChildProcess(t) {
+		return
+	}
+	jobs := &doubtingJobs{}
+	swarm := inprocess.Start(t, inprocess.Options{Adapt: func(member *service.Member) {
+		if member.ID == mesh.HandheldID(0) {
+			jobs.Jobs, member.Jobs = member.Jobs, jobs
+		}
+	}})
+	selectSwarm(t, swarm)
+	output, err := executor.Execute(t.Context(), executor.KindPerson, sampledata.PersonImage)
+	require.NoError(t, err)
+	path := filepath.Join(t.TempDir(), "a.mp4")
+	require.NoError(t, os.WriteFile(path, samplevideo.EncodeFlight(t, "empty.jpg"), 0o600))
+	var frameCount atomic.Int32
+	observeFrames(t, swarm, func(string, string) {
+		if frameCount.Add(1) != 2 { // with --parallel=1, the command then has the first frame's result
+			return
+		}
+		first, err := swarm.Connect(inprocess.Alpha1).ListJobs(t.Context(), 1)
+		assert.NoError(t, err)
+		confirmed := make(chan struct{})
+		swarm.CallOnLoop(func() {
+			final, err := jobs.Find(first[0].ID)
+			assert.NoError(t, err)
+			jobs.handler(final, job.Correction{State: job.Corrected, Drone: mesh.DroneID(1), Output: output}, func() { close(confirmed) })
+		})
+		<-confirmed
+	})
+	var result struct{ Video client.Scan }
+	require.NoError(t, json.Unmarshal([]byte(runCommand(t, 0, "submit", "--json", "--allow-late", "--parallel=1", path)), &result))
+	require.EqualValues(t, executor.VerdictPeopleFound, result.Video.Verdict)
 }
