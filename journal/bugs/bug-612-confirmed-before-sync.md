@@ -23,6 +23,15 @@ They now continue without it.
 **Cost.** An acknowledgement that advances a reader takes a sync, which it shares with other writes of the same 16 ms. So does a received receipt. A job with footprints has two more lazy writes.
 A crash between the sync of a message of footprints and that of their flags sends them twice, which adds no ground.
 
+All fixes of the disk's rows together cost no measurable latency, and 0 to 3% more syncs. These are alternating runs of `swarmnet bench peak --duration 30s` on an otherwise idle host with 32 cores.
+The later commit also has the changes for overload, so the gains are not those of this fix.
+
+| Seed | Syncs at 843f9177, and at 478b22e2 | Job p99, ms | Message p99, ms | Cores per drone |
+|---|---|---|---|---|
+| 23001 | 174,125; 178,619 | 694; 471 | 3,901; 122 | 0.109; 0.087 |
+| 23002 | 170,677; 170,738 | 467; 477 | 125; 126 | 0.101; 0.088 |
+| 23003 | 177,782; 179,124 | 491; 455 | 129; 122 | 0.103; 0.081 |
+
 **Tests.** Those of `service/durability_test.go`. `TestRequestOnABadDiskIsDurableOrHasNoEffect` takes each mutating operation of openapi.yaml and nine kinds of received message.
 It refuses each write in turn and crashes all nodes right after the answer, and it fails each of the first 12 reads. `TestSweepHasEveryMutatingOperation` fails for an operation without an entry.
 
@@ -30,4 +39,3 @@ It refuses each write in turn and crashes all nodes right after the answer, and 
 
 - If the read for its answer fails after its write, a request gets 503 although it has taken effect. The sweep marks those with `readsResult`. A refused job, bulletin or grid of sectors can take effect later or in part.
 - The sweep omits videos, whose files are outside the store. Its crash ends the process, and keeps what has reached the files.
-- The effect on the p99 of peak.yaml was not measured.
