@@ -607,3 +607,4 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [Large closures hid a new mayday from the console](bugs/bug-closures-hide-a-mayday.md)
 - [A phone that was paired again had no alert for its mayday](bugs/bug-paired-again-phone-lacks-its-mayday.md)
 - [With `access_peers`, an enrolled handheld never found a gateway](bugs/bug-enrolled-handheld-misses-a-listed-gateway.md)
+- [A restored mission directory gives a spare's ID to another device](bugs/bug-restored-directory-reuses-an-id.md)

@@ -41,7 +41,7 @@ Each test failed before its fix.
 - A snapshot from a killed node's last minute can be put over it without a fault. If older manifests replace those of a running node that is killed before its next check of them, about 10 s later, archived records are lost; that follows from the code.
 - A running node does not write a removed watermark again before its stop. A copy after a kill then needs `--accept-loss`.
 - If the data directory is moved away without a stop, the node creates it again, and a `restore` into it fails with "file exists". The next start asks to repeat the restore.
-- A handheld's own urgent texts can use the whole urgent reserve of a full disk. A received mayday then waits on the drones, as in the sixth release.
+- A handheld's own urgent texts can use the whole urgent reserve of a full disk. A received mayday then waits on the drones, as in the sixth release. That is [fixed](bugs/bug-new-urgent-texts-use-the-reserve.md).
 - The field trial `power_cuts` failed once at a host load of about 100: 6 of 72 jobs ended as `executor_crashed`. The likely cause is that four of its six kills hit one job's executions (`maxCrashCount`).
   Nine further runs at once exceeded 110 s, against the usual 16 s, in 2 of 3 runs of the sixth release, 3 of 3 before these fixes and 1 of 3 after them.
 - Not tried: slow reads on a drone, a camera's backup beyond the scripts, TAK on a replacement, and a merge of indexes at its real size.

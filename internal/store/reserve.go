@@ -45,6 +45,8 @@ func (r *reserves) fitsUrgentReserve(next *write) bool {
 		return false
 	case next.leavesMaydayReserve:
 		usableBytes -= r.sizeBytes / 2
+	case next.isOwnText:
+		usableBytes -= 3 * r.sizeBytes / 8
 	case next.isIncoming:
 		usableBytes -= r.sizeBytes / 4
 	}

@@ -69,6 +69,8 @@ type Operation struct {
 	IsIncoming bool
 	// LeavesMaydayReserve keeps an urgent write out of the last half of that reserve, which leaves a quarter to incoming maydays.
 	LeavesMaydayReserve bool
+	// IsOwnText keeps an urgent write out of the last three eighths of that reserve, which leaves an eighth to incoming maydays.
+	IsOwnText bool
 	// StartsSync makes the whole write start a sync although it has no callback.
 	StartsSync bool
 	// SyncNow is StartsSync that does not wait for Config.SyncInterval. It costs a sync of its own.

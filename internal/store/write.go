@@ -18,6 +18,7 @@ type write struct {
 	isBlocking             bool // see WriteBlocking
 	isIncoming             bool
 	leavesMaydayReserve    bool
+	isOwnText              bool
 	urgentCount            int64
 	// commitBytes is the write's share of a commit, and growthBytes its change to the size of the live records.
 	commitBytes, growthBytes int64
@@ -97,7 +98,7 @@ func (e *Engine) newWrite(done func(error), operations []Operation) (next write,
 		}
 		if operation.IsUrgent {
 			next.urgentCount, next.isIncoming = next.urgentCount+1, next.isIncoming || operation.IsIncoming
-			next.leavesMaydayReserve = next.leavesMaydayReserve || operation.LeavesMaydayReserve
+			next.leavesMaydayReserve, next.isOwnText = next.leavesMaydayReserve || operation.LeavesMaydayReserve, next.isOwnText || operation.IsOwnText
 		}
 		next.items[index], isLazy = item, isLazy || operation.IsLazy
 		next.isAwaited = next.isAwaited || operation.StartsSync || operation.SyncNow

@@ -17,3 +17,6 @@ a few senders would exhaust it; the recipient [repeats the mayday](bug-new-lost-
 `TestMaydayIsNotRefusedTogetherWithAnUrgentText` fail without the fixes. The first two used to send an urgent text as their mayday, and now send a real one.
 
 **Cost.** A full disk takes 256 KiB less of incoming urgent texts. Maydays themselves can still fill their 128 KiB.
+
+**A handheld's own urgent texts** could still take the whole reserve, as an independent test of the disk fixes showed, and then keep out both a received and an own mayday. They now stop at five eighths.
+Half, as for received texts, would let other devices keep a post with a full disk from answering a mayday. `message.TestOwnUrgentTextsLeaveAFullDiskSpaceForMaydays` fails without the fix. A full disk takes 192 KiB less of own texts and responses.

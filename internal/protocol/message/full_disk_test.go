@@ -98,3 +98,22 @@ func TestFullDisksTakeAMaydayOf4KiB(t *testing.T) {
 		s.waitForState(s.sendRequest(0, request), Delivered)
 	}
 }
+
+func TestOwnUrgentTextsLeaveAFullDiskSpaceForMaydays(t *testing.T) {
+	s := newSwarm(t, 1, 2, 3)
+	s.fillDisk(1)
+	var textCount int
+	for ; textCount < 1000; textCount++ {
+		id := s.sendUrgentText(1, 0)
+		if !s.RunUntil(10*time.Second, func() bool { return s.getStatus(id).State == Delivered }) {
+			break
+		}
+	}
+	require.Positive(t, textCount)
+	require.Less(t, textCount, 1000, "the reserve never filled")
+	for _, pair := range [][2]int{{2, 1}, {1, 2}} {
+		request := buildRepeatedMayday(pair[1])
+		request.Body = make([]byte, 4<<10)
+		s.waitForState(s.sendRequest(pair[0], request), Delivered)
+	}
+}

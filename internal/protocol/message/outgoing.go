@@ -147,7 +147,9 @@ func (m *outgoing) getStatus(waiting, revoked []mesh.NodeID) Status {
 
 // encodeCreation returns the operations that store a new message.
 func (m *outgoing) encodeCreation() []store.Operation {
-	operations := []store.Operation{{Key: formatKey(sentPrefix, m.id.Sequence), Value: m.encode(), IsUrgent: m.Urgent, SyncNow: m.Urgent, UseReserve: m.isNotice}}
+	operations := []store.Operation{{
+		Key: formatKey(sentPrefix, m.id.Sequence), Value: m.encode(), IsUrgent: m.Urgent, IsOwnText: !m.isMayday(), SyncNow: m.Urgent, UseReserve: m.isNotice,
+	}}
 	if m.IdempotencyKey != "" {
 		operations = append(operations, store.Operation{Key: idempotencyPrefix + m.IdempotencyKey, Value: beginRecord().Uint(m.id.Sequence), Archive: true, IsUrgent: m.Urgent})
 	}
