@@ -37,6 +37,7 @@ type entry struct {
 	readers        []string
 	answered       []string // the addresses on this handheld that its actions concern
 	isAssigned     bool     // its deciding action is open and has an assignee
+	isCasevac      bool     // it is a marker of client.CoTTypeCasevac
 	needsExtension bool     // see fold.Detail.UnnamedIDs
 	changeNumber   uint64   // the index's changeCount at its latest change
 	// record is set for an open mayday or assignment, so that no failing disk hides one.
@@ -156,7 +157,7 @@ func newEntry(record *fold.Incident, view fold.Viewpoint) *entry {
 	}
 	added.text = foldText(strings.Join(texts, "\x00"))
 	if record.Marker != nil && record.Marker.CoTType == client.CoTTypeCasevac {
-		added.probability = 1
+		added.probability, added.isCasevac = 1, true
 	}
 	if added.order = added.getOrder(); added.isOpen() && (added.kind == fold.KindMayday || added.isAssigned) {
 		added.record = record

@@ -70,7 +70,7 @@ func (t *Totals) addPages(pages []*pageOutline, reader string) {
 // Overview is what the console shows at all times.
 type Overview struct {
 	Totals
-	// Pinned holds every open mayday, and the latest urgent messages that need an acknowledgement.
+	// Pinned holds every open mayday, and the latest urgent messages that need an acknowledgement or, as a CASEVAC request, a task.
 	Pinned              []*fold.Incident `json:"pinned"`
 	OmittedMessageCount int              `json:"omitted_message_count"`
 	FootprintCount      int              `json:"footprint_count"`
@@ -79,7 +79,7 @@ type Overview struct {
 // GetOverview orders the pinned incidents by what needs an acknowledgement, then maydays first, then newest first.
 func (l *Log) GetOverview(ctx context.Context) (overview Overview, err error) {
 	self := l.handheld.GetContact().Address()
-	var maydays, messages []*entry
+	var maydays, messages, casevacs []*entry
 	pages := l.visitResidentEntries(func(e *entry) {
 		if !e.isOpen() || !e.isVisibleTo("") {
 			return
@@ -91,7 +91,11 @@ func (l *Log) GetOverview(ctx context.Context) (overview Overview, err error) {
 		if e.kind == fold.KindMayday {
 			maydays = append(maydays, e)
 		}
+		if e.isCasevacRequest() {
+			casevacs = append(casevacs, e)
+		}
 	})
+	messages = append(messages, l.selectUnassigned(casevacs)...)
 	overview.addPages(pages, self)
 	overview.AlarmProbability, overview.OmittedMessageCount = fold.AlarmProbability, max(0, len(messages)-maxPinnedMessages)
 	overview.Pinned, err = l.readEntries(ctx, append(maydays, selectFirst(messages, maxPinnedMessages, compareByChange)...))
@@ -125,7 +129,9 @@ type Alerts struct {
 	Maydays []*fold.Incident `json:"maydays"`
 	// Answered holds the person's open assignments, and the incidents that have changed after the requested
 	// cursor and have a response that concerns the person.
-	Answered    []*fold.Incident `json:"answered"`
+	Answered []*fold.Incident `json:"answered"`
+	// Casevacs holds the latest CASEVAC requests of others for which this handheld knows no task.
+	Casevacs    []*fold.Incident `json:"casevacs,omitempty"`
 	ChangeCount uint64           `json:"change_count"` // differs whenever the log has changed
 	Faults      []string         `json:"faults,omitempty"`
 	// IsPartial is set until the log has loaded. The lists may then omit what the person has had before.
@@ -137,7 +143,7 @@ func (l *Log) GetAlerts(ctx context.Context, person roster.Contact, after uint64
 	progress := l.GetProgress()
 	alerts := Alerts{Totals: Totals{AlarmProbability: fold.AlarmProbability}, ChangeCount: progress.ChangeCount, Faults: progress.Faults, IsPartial: !l.isLoaded()}
 	address, isOwnAddress := person.Address(), newAddressMatcher(l.handheld.GetRoster(), person)
-	var open, ended, answered []*entry
+	var open, ended, answered, casevacs []*entry
 	pages := l.visitResidentEntries(func(e *entry) {
 		if !e.isVisibleTo(person.Phone) {
 			return
@@ -151,15 +157,19 @@ func (l *Log) GetAlerts(ctx context.Context, person roster.Contact, after uint64
 		if e.isOpen() && isOwnAddress(e.assigneeAddress) || e.cursor > after && slices.ContainsFunc(e.answered, isOwnAddress) {
 			answered = append(answered, e)
 		}
+		if e.isCasevacRequest() && e.address != address {
+			casevacs = append(casevacs, e)
+		}
 	})
 	alerts.addPages(pages, address)
 	slices.SortFunc(open, compareByChange)
 	slices.SortFunc(answered, compareByChange)
-	var maydayErr, answerErr error
+	var maydayErr, answerErr, casevacErr error
 	alerts.Maydays, maydayErr = l.readEntries(ctx, append(open, selectFirst(ended, maxEndedMaydays, compareByChange)...))
 	fold.SortMaydays(alerts.Maydays)
 	alerts.Answered, answerErr = l.readEntries(ctx, answered)
-	for _, records := range [][]*fold.Incident{alerts.Maydays, alerts.Answered} {
+	alerts.Casevacs, casevacErr = l.readEntries(ctx, selectFirst(l.selectUnassigned(casevacs), maxPinnedMessages, compareByChange))
+	for _, records := range [][]*fold.Incident{alerts.Maydays, alerts.Answered, alerts.Casevacs} {
 		for index, record := range records {
 			records[index] = respellAssignees(restrictToReader(record, person.Phone), person, isOwnAddress)
 		}
@@ -172,9 +182,12 @@ func (l *Log) GetAlerts(ctx context.Context, person roster.Contact, after uint64
 			}
 		}
 	}
-	err := errors.Join(maydayErr, answerErr)
+	err := errors.Join(maydayErr, answerErr, casevacErr)
 	if errors.Is(err, store.ErrUnreadable) { // the open maydays and assignments are in memory
-		alerts.Faults, err = append(alerts.Faults, "Some ended maydays or answers are not shown: "+cmp.Or(maydayErr, answerErr).Error()), nil
+		alerts.Faults, err = append(alerts.Faults, "Some ended maydays or answers are not shown: "+cmp.Or(maydayErr, answerErr, casevacErr).Error()), nil
+		if casevacErr != nil {
+			alerts.Faults = append(alerts.Faults, "A CASEVAC request could not be read.")
+		}
 	}
 	return alerts, err
 }

@@ -113,7 +113,7 @@ interface Incident extends Sender, Handling {
   name?: string;
   text?: string;
   latest_text?: string;
-  marker?: { uid?: string; outline?: Outline; operator?: string; stale_at?: string; archived?: boolean; fields?: Record<string, string>; patients?: Record<string, string>[] };
+  marker?: { uid?: string; cot_type?: string; outline?: Outline; operator?: string; stale_at?: string; archived?: boolean; fields?: Record<string, string>; patients?: Record<string, string>[] };
   detection_count?: number;
   probability?: number;
   rank?: number;
@@ -154,7 +154,7 @@ interface Task {
 }
 
 interface Totals { open_survivor_count: number; unreviewed_count: number; likely_count: number; likely_cursor: number; alarm_probability: number }
-interface Alerts extends Totals { maydays: Incident[]; answered: Incident[]; change_count: number; faults?: string[]; partial?: boolean }
+interface Alerts extends Totals { maydays: Incident[]; answered: Incident[]; casevacs?: Incident[]; change_count: number; faults?: string[]; partial?: boolean }
 
 interface Detection extends Person { x_min: number; y_min: number; x_max: number; y_max: number }
 

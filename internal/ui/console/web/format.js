@@ -2,7 +2,7 @@
 
 import { formatAge, formatAuthor, formatCount, formatFinding, formatName, formatPercent, formatProbability, formatStatus, formatTime, joinParts } from "/assets/format.js";
 import { getContactAgeSeconds, isPhoneConnected } from "/assets/handheld.js";
-import { isHazard } from "/assets/hazards.js";
+import { formatMarkerTitle } from "/assets/hazards.js";
 import { DRONE_STATES } from "./style.js";
 import { getAgeSeconds, getViewAgeSeconds, swarm } from "./swarm.js";
 
@@ -36,7 +36,7 @@ export function formatTitle(incident) {
     survivor: formatFinding(incident),
     reference: "",
     sector: `Sector ${incident.name ?? ""}`,
-    marker: `${isHazard(incident) ? "" : "Marker "}${incident.name ?? ""} from ${formatSender(incident)}`,
+    marker: `${formatMarkerTitle(incident)} from ${formatSender(incident)}`,
   }[incident.kind];
 }
 

@@ -38,7 +38,8 @@ export function createIncidentCard(incident) {
   return createNode(`article.entry.${isOpen(incident) ? incident.status : ""}`, { key: incident.id, style: getEntryStyle(incident) },
     createNode("div.row", {},
       createNode("button.link.grow", { click: () => openIncident(incident) }, formatTitle(incident)),
-      needsAcknowledgement && createActionButton("Acknowledge", () => sendResponse(incident, { status: "acknowledged" }), { key: `acknowledge ${incident.message_ids?.at(-1)}`, style: "small.guarded" })),
+      needsAcknowledgement && createActionButton("Acknowledge", () => sendResponse(incident, { status: "acknowledged" }), { key: `acknowledge ${incident.message_ids?.at(-1)}`, style: "small.guarded" }),
+      incident.marker && swarm.view?.pinned.some(({ id }) => id === incident.id) && createNode("button.small", { click: () => openIncident(incident) }, "Assign")),
     createBody(incident, formatText(incident) && createNode("p.text", {}, formatText(incident)), createIncidentLocation(incident), createNode("p.muted", {}, formatHandling(incident)),
       listCountedTasks(incident).filter((task) => task.marker || task.state !== "assigned").map((task) => createNode("p.muted", {}, formatProgress(task)))));
 }

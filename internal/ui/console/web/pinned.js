@@ -38,8 +38,8 @@ export function rewindFindingAlarm(cursor) {
   if (cursor < findingAlarm.cursor) findingAlarm = { cursor, raisedAt: performance.now() };
 }
 
-/** The ID changes with each repeated mayday. @param {Incident} incident */
-const getAlarmID = (incident) => incident.message_ids?.at(-1) ?? incident.id;
+/** The ID changes with each repeated mayday, but not with a marker that TAK repeats. @param {Incident} incident */
+const getAlarmID = (incident) => (incident.marker ? undefined : incident.message_ids?.at(-1)) ?? incident.id;
 
 /** @param {Incident} incident */
 function createHandledCard(incident) {
@@ -107,7 +107,7 @@ function silenceLoss() {
 function renderPinned() {
   const { pinned = [], omitted_message_count: omittedCount = 0, likely_cursor: likelyCursor = 0, likely_count: likelyCount = 0 } = swarm.view ?? {};
   const [unacknowledged, handled] = [pinned.filter(({ status }) => status === "new"), pinned.filter(({ status }) => status !== "new")];
-  const [maydays, messages] = ["mayday", "message"].map((selected) => unacknowledged.filter(({ kind }) => kind === selected));
+  const [maydays, messages] = [true, false].map((isMayday) => unacknowledged.filter(({ kind }) => (kind === "mayday") === isMayday));
   const endings = [...listEndings("mayday"), ...listEndings("survivor")];
   getElement("pinned").classList.toggle("burst", pinned.length >= BURST_COUNT);
   render(getElement("pinned"),

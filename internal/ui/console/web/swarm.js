@@ -23,7 +23,7 @@ export const getViewAgeSeconds = () => (swarm.error ? (Date.now() - swarm.receiv
 /** @param {string} time by the command post's clock */
 export const getAgeSeconds = (time) => (Date.parse(swarm.view?.time ?? time) - Date.parse(time)) / 1000 + getViewAgeSeconds();
 
-export const countUrgentMessages = () => (swarm.view ? swarm.view.pinned.filter(({ kind }) => kind === "message").length + swarm.view.omitted_message_count : 0);
+export const countUrgentMessages = () => (swarm.view ? swarm.view.pinned.filter(({ kind }) => kind !== "mayday").length + swarm.view.omitted_message_count : 0);
 
 export const viewPoller = new Poller(() => requestJSON("/v1/console/map", { timeoutMS: POLL_TIMEOUT_MS }).catch((error) => error), (result) => {
   swarm.error = result instanceof Error ? result : null;

@@ -5,7 +5,7 @@ import { askConfirmation } from "./dialog.js";
 import { createNode, getElement, render } from "./dom.js";
 import { formatAge, formatFinding, formatName, formatPosition, formatTime, joinParts } from "./format.js";
 import { getPositionAgeSeconds, isPhoneConnected } from "./handheld.js";
-import { isHazard } from "./hazards.js";
+import { formatMarkerTitle } from "./hazards.js";
 import { createIncidentPoller, getEndState, isOpen, isOwnAssignee, isOwnAssignment, log, reloadAlerts } from "./incidents.js";
 import { getDirection, getDistance } from "./location.js";
 import { navigate } from "./navigation.js";
@@ -124,8 +124,8 @@ function createAnswerCard(incident) {
 
 /** @param {Incident} incident */
 function createMarkerCard(incident) {
-  return createNode("article.card", { key: incident.id },
-    createNode("h3", {}, `${isHazard(incident) ? "" : "Marker "}${incident.name ?? ""}`),
+  return createNode("article.card", { key: incident.id, id: incident.id },
+    createNode("h3", {}, formatMarkerTitle(incident)),
     incident.text && createNode("p.text", {}, incident.text),
     createMarkerFields(incident),
     createDestination(incident),
@@ -151,7 +151,7 @@ function showMarkers(offset) {
 
 function renderAlerts() {
   if (!state.status.address) return;
-  const [emergencies, answered] = [listEmergencies(), log.alerts?.answered ?? []];
+  const [emergencies, answered, casevacs] = [listEmergencies(), log.alerts?.answered ?? [], log.alerts?.casevacs ?? []];
   const [active, ended] = [emergencies.filter(isOpen), emergencies.filter((incident) => !isOpen(incident))];
   const [assignments, answers] = [answered.filter(isOwnAssignment), answered.filter((incident) => !isOwnAssignment(incident))];
   const list = getElement("alert-list");
@@ -162,10 +162,11 @@ function renderAlerts() {
     active.map(createEmergencyCard),
     assignments.map(createAssignmentCard),
     createTaskCards(),
+    casevacs.map(createMarkerCard),
     ended.slice(0, PROMINENT_COUNT).map(createEmergencyCard),
     answers.slice(0, PROMINENT_COUNT).map(createAnswerCard),
     createReports(),
-    markers.incidents.map(createMarkerCard),
+    markers.incidents.filter(({ id }) => !casevacs.some((other) => other.id === id)).map(createMarkerCard),
     createOffsetPager(markers, MARKER_PAGE_LENGTH, showMarkers),
     answers.slice(PROMINENT_COUNT).map(createAnswerCard),
     ended.slice(PROMINENT_COUNT).map(createEmergencyCard),

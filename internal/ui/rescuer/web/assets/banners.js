@@ -7,6 +7,7 @@ import { formatContent, getDeliveryAddress, listUnread } from "./conversations.j
 import { createNode, getElement, render } from "./dom.js";
 import { dismissEndings, listEndings } from "./endings.js";
 import { formatCaution, formatCount, formatName, formatStatus, formatTime, joinParts } from "./format.js";
+import { formatMarkerTitle } from "./hazards.js";
 import { getEndState, isOpen, isOwnAssignee, isOwnAssignment, log } from "./incidents.js";
 import { listUnconfirmedWithdrawals } from "./jobs.js";
 import { getDirection } from "./location.js";
@@ -153,13 +154,16 @@ function listNotices() {
   const urgent = listUnread().filter((delivery) => delivery.urgent).reverse().map((delivery) => ({
     id: delivery.id, title: `Urgent from ${formatName(delivery.from)}`, text: joinParts(formatCaution(delivery), formatContent(delivery)), open: () => openConversation(getDeliveryAddress(delivery)),
   }));
+  const casevacs = (log.alerts?.casevacs ?? []).map((incident) => ({
+    id: incident.id, title: `${formatMarkerTitle(incident)} from ${formatName(incident)}`, text: incident.text?.replaceAll("\n", " · "), open: () => revealAlert(incident.id),
+  })).filter(isUnseen);
   const answers = (log.alerts?.answered ?? []).filter((incident) => !isOutdatedAnswer(incident)).map(describeAnswer).filter(isUnseen)
     .sort((a, b) => Number(a.isMinor ?? false) - Number(b.isMinor ?? false));
   const unseenMaydays = maydays.filter(isUnseen);
   const endSuffix = (log.alerts?.maydays ?? []).filter((incident) => !isOpen(incident)).length >= MAX_ENDED_COUNT ? " or more" : "";
   return {
     maydays: [...mergeBurst(unseenMaydays, (count) => ({ title: `${count} new MAYDAYS`, text: `Nearest: ${unseenMaydays[0].title}` })), ...maydays.filter((notice) => !isUnseen(notice))],
-    others: [listCancellationNotices().filter(isUnseen), urgent, answers, ...listTaskNotices()],
+    others: [listCancellationNotices().filter(isUnseen), casevacs, urgent, answers, ...listTaskNotices()],
     minor: [listFindingNotices(), listWithdrawalNotices(), mergeBurst(ends.filter(isUnseen), (count) => ({ title: `${count}${endSuffix} maydays have ended` }))],
   };
 }

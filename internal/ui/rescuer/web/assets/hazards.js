@@ -12,12 +12,15 @@ import { createLabel } from "./widgets.js";
 const UID_PREFIX = "hazard-";
 const INCIDENT_PREFIX = "marker-";
 const HAZARD_KINDS = ["Fire", "Water", "Collapse", "Rockfall or avalanche", "Power line", "Gas or chemical", "Blocked route", "Other"];
+const CASEVAC_TYPE = "b-r-f-h-c";
 const MAX_NOTE_LENGTH = 200;
 // TAK shows a hazard as a yellow spot marker.
 const TAK_STYLE = { cot_type: "b-m-p-s-m", color: "-256", icon: "COT_MAPPING_SPOTMAP/b-m-p-s-m/-256" };
 
 /** @param {{id: string}} incident */
 export const isHazard = ({ id }) => id.startsWith(INCIDENT_PREFIX + UID_PREFIX);
+/** Returns the kind and the name of a marker. A hazard's name has its kind. @param {Incident} incident */
+export const formatMarkerTitle = (incident) => `${isHazard(incident) ? "" : incident.marker?.cot_type === CASEVAC_TYPE ? "CASEVAC " : "Marker "}${incident.name ?? ""}`;
 /** @param {Message} message */
 const isHazardMessage = ({ content_type: contentType, data }) => contentType === MARKER && String(data?.uid).startsWith(UID_PREFIX);
 /** Returns the hazards and removals that only this browser has. */
