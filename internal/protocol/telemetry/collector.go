@@ -2,6 +2,7 @@ package telemetry
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -28,6 +29,8 @@ const (
 	rateReportCount = 3
 	// missedReportLimit is the number of intervals without a report after which a drone counts as silent.
 	missedReportLimit = 3
+	// unknownTime precedes every subscription.
+	unknownTime = time.Duration(math.MinInt64)
 )
 
 // Tuning adjusts a Collector. The zero value is the default.
@@ -231,6 +234,10 @@ func (c *Collector) closeSample(now time.Duration) {
 func (c *Collector) handleDatagram(origin mesh.Peer, payload []byte) {
 	reader := wire.NewReader(payload)
 	kind, sequence, report := reader.Byte(), reader.Uint(), readReport(reader)
+	firstOutcomeAt := unknownTime
+	if reader.More() {
+		firstOutcomeAt = c.getTime() - time.Duration(reader.Size())*time.Second
+	}
 	if reader.Err() != nil || kind != kindReport || !origin.ID.IsDrone() {
 		c.config.Environment.CountUnreadable("telemetry_malformed")
 		return
@@ -240,6 +247,7 @@ func (c *Collector) handleDatagram(origin mesh.Peer, payload []byte) {
 	c.current.ReceivedBytes += record.sizeBytes
 	switch {
 	case previous == nil:
+		c.addDelayedOutcomes(record, JobTotals{}, firstOutcomeAt)
 	case previous.incarnation == origin.Incarnation && sequence <= previous.sequence, previous.formerIncarnation == origin.Incarnation:
 		return
 	case previous.incarnation == origin.Incarnation:
@@ -247,11 +255,11 @@ func (c *Collector) handleDatagram(origin mesh.Peer, payload []byte) {
 		if now-previous.receivedAt < c.getSilenceLimit() {
 			c.addDifference(record, previous)
 		} else {
-			c.addDelayedOutcomes(record, previous.Jobs, previous.receivedAt)
+			c.addDelayedOutcomes(record, previous.Jobs, max(previous.receivedAt, firstOutcomeAt))
 		}
 	default:
 		record.formerIncarnation = previous.incarnation
-		c.addDelayedOutcomes(record, JobTotals{}, previous.receivedAt)
+		c.addDelayedOutcomes(record, JobTotals{}, max(previous.receivedAt, firstOutcomeAt))
 	}
 	record.updateRates()
 	c.drones.Set(origin.ID, record)
@@ -285,8 +293,8 @@ func (c *Collector) addDifference(record, previous *droneRecord) {
 	record.history = previous.history[max(0, len(previous.history)-rateReportCount):]
 }
 
-// addDelayedOutcomes counts the outcomes of a drone's silence or restart, which hold the refusals of an outage. It omits
-// those that may precede the subscription.
+// addDelayedOutcomes counts the outcomes of a drone's silence, restart or first report, which hold the refusals of an outage.
+// None of them precedes countedAt. It omits them if one may precede the subscription.
 func (c *Collector) addDelayedOutcomes(record *droneRecord, counted JobTotals, countedAt time.Duration) {
 	if countedAt >= c.subscribedAt && record.Jobs.GetCount() > counted.GetCount() {
 		c.current.Jobs.addDifference(&record.Jobs, &counted)

@@ -15,10 +15,10 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/wire"
 )
 
-// The first byte of a datagram selects its kind. A changed format gets a new kind.
+// The first byte of a datagram selects its kind. A changed format gets a new kind, unless it only adds a last field, which earlier releases ignore.
 const (
 	kindSubscription byte = iota + 1 // command post to every drone: interval
-	kindReport                       // drone to command post: sequence number, Report
+	kindReport                       // drone to command post: sequence number, Report and, if that has outcomes, the age of the first in seconds
 	kindOutcomes                     // handheld to a drone: JobTotals since its previous datagram
 	kindCondition                    // handheld to a drone: whether it has a single link, its faults
 )

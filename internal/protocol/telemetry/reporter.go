@@ -45,12 +45,13 @@ type ReporterConfig struct {
 
 // Reporter sends a drone's reports to the command posts that have subscribed.
 type Reporter struct {
-	config      ReporterConfig
-	subscribers ordered.Map[mesh.NodeID, *subscriber]
-	conditions  ordered.Map[mesh.NodeID, conditionRecord] // of at most maxReportedHandhelds
-	jobs        JobTotals
-	sequence    uint64
-	wakeAt      time.Duration
+	config         ReporterConfig
+	subscribers    ordered.Map[mesh.NodeID, *subscriber]
+	conditions     ordered.Map[mesh.NodeID, conditionRecord] // of at most maxReportedHandhelds
+	jobs           JobTotals
+	firstOutcomeAt time.Duration // valid if jobs has an outcome
+	sequence       uint64
+	wakeAt         time.Duration
 }
 
 type subscriber struct {
@@ -76,6 +77,9 @@ func (r *Reporter) handleDatagram(origin mesh.Peer, payload []byte) {
 	case kindOutcomes:
 		totals := readJobTotals(reader)
 		if reader.Err() == nil {
+			if r.jobs.GetCount() == 0 {
+				r.firstOutcomeAt = r.config.Environment.Clock.Now()
+			}
 			r.jobs.addDifference(&totals, &JobTotals{})
 		}
 	case kindCondition:
@@ -139,6 +143,9 @@ func (r *Reporter) Tick() {
 				report.Health.Version = ""
 			}
 			datagram := report.appendTo(wire.Buffer{kindReport}.Uint(r.sequence))
+			if r.jobs.GetCount() > 0 {
+				datagram = datagram.Size(int((now-r.firstOutcomeAt)/time.Second) + 1)
+			}
 			r.config.Network.Send(id, mesh.ProtocolTelemetry, mesh.ClassMessage, datagram)
 			r.config.Environment.Counters["telemetry_report_bytes"] += uint64(len(datagram))
 			s.sendAt = now + s.interval
