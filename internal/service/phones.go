@@ -195,7 +195,9 @@ func (r *PhoneRegistry) validateCallsign(callsign string, replacesPhone bool) er
 		similar = "" // its person had the callsign before the look-alike, or together with it
 	}
 	switch {
-	case name == "" || len(roster.CanonicalizeName(callsign)) > roster.MaxPhoneCallsignBytes:
+	case name == "":
+		return fmt.Errorf("%w: callsign is empty, expected the name of the phone's user", ErrInvalidPairing)
+	case len(roster.CanonicalizeName(callsign)) > roster.MaxPhoneCallsignBytes:
 		return fmt.Errorf("%w: callsign has %d bytes, expected 1 to %d", ErrInvalidPairing, len(roster.CanonicalizeName(callsign)), roster.MaxPhoneCallsignBytes)
 	case !utf8.ValidString(name) || strings.ContainsAny(name, roster.PhoneSeparator+",:/") || strings.ContainsFunc(name, func(letter rune) bool { return unicode.In(letter, unicode.Cc, unicode.Bidi_Control) }):
 		return fmt.Errorf("%w: callsign %q has a control character or one of @ , : /", ErrInvalidPairing, callsign)

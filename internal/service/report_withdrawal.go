@@ -86,7 +86,9 @@ func (u User) withdrawJobs(ctx context.Context, batch string, isSelected func(Jo
 		if isCounted {
 			withdrawnCount++
 		}
-		if isCounted || current.ShouldReport && current.State != job.Succeeded {
+		// The people of a job that sends no report are a false alarm too, and must not count as found.
+		mayShowPeople := !current.ShouldReport && (!current.State.IsFinal() || current.GetFinding() == client.FindingPeople)
+		if isCounted || mayShowPeople || current.ShouldReport && current.State != job.Succeeded {
 			group.Go(func() error { return u.WithdrawJob(ctx, current.ID.String()) })
 		}
 		return true

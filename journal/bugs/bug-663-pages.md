@@ -28,10 +28,38 @@ The tests are in `claims.test.js`.
 | An import put a sector over its own cells | Only open sectors were compared | It omits a sector whose cells exist, and the deleted sectors of an export |
 | A lake counted as search area without a word on the task | An outline has one ring | The description, which cells inherit, names each hole |
 
+## Counts that stayed wrong
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A spare drone that ended a team's outage took its refusals, and "Scans on time" omitted them | The collector took a drone's first report as its baseline, because its totals may precede the subscription | A report with outcomes ends with the age of the first. They count if that is within the subscription | `telemetry.TestShareOnTimeEquals…`, which lacked 41 outcomes in its first seed |
+| Images, frames and retries that followed their batch's withdrawal counted "with people" | They were submitted without a report, and a withdrawal skipped such jobs | It marks those that show people or are unfinished. A video marks its later frames, and the page repeats the withdrawal after a retry | `labels.test.js`, `clips.TestWaitingFramesOfAWithdrawnVideoSendNoReport` |
+
+The age adds one to three bytes to a report. Earlier releases ignore it, and their reports count as before. Counting every first report was rejected, because a drone's totals can be hours old.
+Each later frame of a withdrawn video costs one synced note.
+
+## Small screens and labels
+
+The tests are in `small-screens.test.js` and `labels.test.js`.
+
+| How it showed | Fix |
+|---|---|
+| Other banners cut off the answer to one's own mayday | The latest answer comes first, and its banner keeps that height, up to 26% of the screen or 112 px |
+| A batch's results had 7 px, and the composer covered the tabs | A view scrolls as a whole if its controls do not fit |
+| The console's teams were 6,884 px down at 820×1180 with 41 incidents | On a tablet they follow the map. The incident list scrolls by itself |
+| Titles had 19 px for a finger | They have 44 px on a touch screen |
+| Maydays' labels overprinted each other | A label counts those that it would overlap |
+| No list named the phones that were off | The console's alerts do |
+| **Show on the map** opened "You" if the viewer stood at the finding | The chosen incident's card comes first |
+| The console's notice of a withdrawal had only a title | Both pages name the sender, the image and the position |
+| A damaged photo was a black box | It says so, and can be saved |
+| "Not scanned" stood beside "scanned locally" | Only a scanned image says that |
+| "The incident has changed" preceded "already has it" | That refusal has only its own text. Its code stays `incident_changed` |
+| Errors said "entropy-coded data" and "callsign has 0 bytes" | They say that the image is damaged, and that the callsign is empty |
+
 ## Open
 
-- Outcomes are lost for the console if their one datagram goes to a drone that then dies, or if the post has never heard that drone before.
-- A hole still counts in a sector's area, and can get a cell.
-- The last fix of a phone is on the card, but not on another team's map or in TAK.
-- Images that are uploaded after their batch was withdrawn send no report, and count "with people".
-- Of the small faults of layout and wording, only the heading "Teams and tasks" at 1024 px is fixed.
+- Outcomes are lost if their drone fails before it reports them, which is one interval or a whole partition. They are also omitted if an unheard drone had any before the subscription. No fix was built.
+  A handheld that repeats them after a drone's restart would count the reported ones twice. An exact count needs each handheld's totals at the post, and thus new kinds of datagram and a larger budget.
+- At 360×340 with a mayday of one's own and one of another, further banners are reached only by scrolling, and a view has about 60 px.
+- A damaged crop of a finding is still a black box.

@@ -12,7 +12,7 @@ import (
 // BandRows is the height of a band, a multiple of every supported minimum coded unit.
 const BandRows = 16
 
-var errCorrupt = errors.New("entropy-coded data is truncated or invalid")
+var errCorrupt = errors.New("the image data is truncated or damaged")
 
 // Decoder returns the bands of one file in order.
 type Decoder struct {

@@ -34,6 +34,14 @@ const (
 // ErrChanged is wrapped by the error for a response whose author has not seen the incident as it is now.
 var ErrChanged = errors.New("the incident has changed")
 
+// assignedError refuses a request because of an existing task. It matches ErrChanged, whose code the API gives it, but has only its own text.
+type assignedError string
+
+func (e assignedError) Error() string { return string(e) }
+
+// Is serves errors.Is.
+func (assignedError) Is(target error) bool { return target == ErrChanged }
+
 // ResponseRequest is the body of POST /v1/console/responses.
 type ResponseRequest struct {
 	Incident string                `json:"incident"`

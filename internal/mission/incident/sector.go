@@ -177,7 +177,7 @@ func (l *Log) getUnassignedSector(ctx context.Context, id string) (*fold.Inciden
 	}
 	tasks := l.listMarkerTasks()
 	if index := slices.IndexFunc(tasks, func(task *fold.Task) bool { return task.IncidentID == id && task.IsOpen() }); index >= 0 && record.IsOpen() {
-		return nil, fmt.Errorf("%w: it is assigned to %s; release that task first", ErrChanged, tasks[index].Assignee)
+		return nil, assignedError("it is assigned to " + tasks[index].Assignee + "; release that task first")
 	}
 	return record, nil
 }

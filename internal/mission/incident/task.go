@@ -215,7 +215,7 @@ func (l *Log) AssignTask(ctx context.Context, request TaskRequest) (*fold.Task, 
 	for _, task := range tasks {
 		if task.IncidentID == record.ID && task.AssigneeAddress == assigned.address && task.IsOpen() && task.State != fold.TaskDone {
 			if task.Text != request.Text {
-				return nil, fmt.Errorf("%w: %s already has it; release that task first, or send the text as a message", ErrChanged, assigned.name)
+				return nil, assignedError(assigned.name + " already has it; release that task first, or send the text as a message")
 			}
 			return task, nil
 		}

@@ -133,7 +133,7 @@ func TestWaitingFramesOfAWithdrawnVideoSendNoReport(t *testing.T) {
 	require.Equal(t, client.FindingPeople, finished.Finding)
 	require.True(t, finished.IsWithdrawn)
 	require.NoError(t, f.user.VisitJobs(t.Context(), client.JobQuery{}, func(current service.Job) bool {
-		require.True(t, !current.ShouldReport || current.IsReportWithdrawn, current.Name)
+		require.True(t, current.IsReportWithdrawn, current.Name)
 		return true
 	}))
 

@@ -89,7 +89,7 @@ func newFrameRequest(submitted client.Video, clipDigest string, frame video.Fram
 	}
 }
 
-// submitFrame starts the job of one frame. A withdrawal of the batch misses a job that is being submitted, so that is made up here.
+// submitFrame starts the job of one frame. A withdrawal of the batch misses a job that is being submitted and all later ones, so that is made up here.
 func (l *Library) submitFrame(ctx context.Context, user service.User, scanning *entry, request service.JobRequest) (service.Job, error) {
 	l.mutex.Lock()
 	request.ShouldReport, request.Batch = scanning.ShouldReport, scanning.Batch
@@ -102,7 +102,7 @@ func (l *Library) submitFrame(ctx context.Context, user service.User, scanning *
 	isWithdrawn := scanning.IsWithdrawn
 	scanning.Batch = submitted.Batch // a video that is uploaded again after its deletion finds the jobs of the first upload
 	l.mutex.Unlock()
-	if isWithdrawn && submitted.ShouldReport {
+	if isWithdrawn {
 		err = user.WithdrawJob(ctx, submitted.ID.String())
 	}
 	return submitted, err

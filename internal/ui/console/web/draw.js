@@ -13,6 +13,7 @@ import { ADVICE_COLOR, COVERAGE_CLASSES, DRONE_STATES, FINDING_COLORS, LINK_CLAS
 const [COVERAGE_COLOR, TILED_COVERAGE_COLOR] = ["#111c28", "#0f2238"];
 // Drones and maydays are labelled when at most this many are visible.
 const MAX_LABELLED_COUNT = 40;
+const [LABEL_OFFSET_PIXELS, LABEL_HEIGHT_PIXELS] = [14, 13];
 
 /** @param {Context} context @param {Viewport} viewport @param {MapView} view @param {boolean} hasTiles */
 export function drawCoverage(context, viewport, view, hasTiles) {
@@ -151,6 +152,8 @@ export function drawClusters(context, viewport, clusters) {
  * @param {Context} context @param {Viewport} viewport @param {Incident[]} incidents
  */
 export function drawIncidents(context, viewport, incidents) {
+  /** @type {{name: string, x: number, y: number}[]} */
+  const labels = [];
   for (const selected of ["message", "mayday"]) {
     const { color, symbol } = INCIDENT_KINDS[selected];
     const isMayday = selected === "mayday";
@@ -164,8 +167,28 @@ export function drawIncidents(context, viewport, incidents) {
       context.fill();
       context.fillStyle = isMayday ? "#ffffff" : BACKGROUND_COLOR;
       context.fillText(symbol, x, y + 1);
-      const [offset, align] = x < viewport.width / 2 ? [14, "left"] : [-14, "right"];
-      if (isLabelled) drawLabel(context, `MAYDAY ${formatName({ callsign, handheld })}`, x + offset, y, "#ffd7d9", align);
+      if (isLabelled) labels.push({ name: formatName({ callsign, handheld }), x, y });
     }
+  }
+  drawMaydayLabels(context, viewport, labels);
+}
+
+/**
+ * A label that would overlap an earlier one is counted in that one instead.
+ * @param {Context} context @param {Viewport} viewport @param {{name: string, x: number, y: number}[]} labels
+ */
+function drawMaydayLabels(context, viewport, labels) {
+  /** @type {{name: string, x: number, y: number, left: number, right: number, isLeftAligned: boolean, coveredCount: number}[]} */
+  const placed = [];
+  for (const { name, x: symbolX, y } of labels) {
+    const [isLeftAligned, { width }] = [symbolX < viewport.width / 2, context.measureText(`MAYDAY ${name} and 99 more`)];
+    const x = symbolX + (isLeftAligned ? LABEL_OFFSET_PIXELS : -LABEL_OFFSET_PIXELS);
+    const [left, right] = isLeftAligned ? [symbolX, x + width] : [x - width, symbolX];
+    const covering = placed.find((other) => other.left <= right && left <= other.right && Math.abs(other.y - y) < LABEL_HEIGHT_PIXELS);
+    if (covering) covering.coveredCount++;
+    else placed.push({ name, x, y, left, right, isLeftAligned, coveredCount: 0 });
+  }
+  for (const { name, x, y, isLeftAligned, coveredCount } of placed) {
+    drawLabel(context, `MAYDAY ${name}${coveredCount ? ` and ${coveredCount} more` : ""}`, x, y, "#ffd7d9", isLeftAligned ? "left" : "right");
   }
 }

@@ -1,8 +1,9 @@
 // The alerts, the advice and the table of the fleet's health.
 
 import { createNode, getElement, render } from "/assets/dom.js";
-import { formatPosition, joinParts } from "/assets/format.js";
-import { onChange } from "/assets/state.js";
+import { formatCount, formatName, formatPosition, joinParts } from "/assets/format.js";
+import { isPhoneConnected } from "/assets/handheld.js";
+import { onChange, state as pageState } from "/assets/state.js";
 import { createCount } from "/assets/widgets.js";
 import { formatNumber, formatReportAge } from "./format.js";
 import { map } from "./map.js";
@@ -11,6 +12,7 @@ import { isCurrent, swarm } from "./swarm.js";
 
 const LOW_BATTERY_PERCENT = 30;
 const LOW_STORE_MIB = 128;
+const MAX_NAMED_PHONES = 50;
 
 /** @param {Finding} finding @param {string} color */
 function createFinding({ text, names, at, position, age_s }, color, prefix = "") {
@@ -20,11 +22,18 @@ function createFinding({ text, names, at, position, age_s }, color, prefix = "")
     position && createNode("p.muted", {}, joinParts(formatPosition(position), formatReportAge(age_s))));
 }
 
+function createPhoneAlert() {
+  const phones = pageState.positions.filter((report) => report.phone && !isPhoneConnected(report));
+  const names = phones.slice(0, MAX_NAMED_PHONES).map(formatName).join(", ") + (phones.length > MAX_NAMED_PHONES ? ` and ${phones.length - MAX_NAMED_PHONES} more` : "");
+  return isCurrent() && phones.length && createNode("article.entry", { style: { "--entry-color": "var(--warning)" } },
+    createNode("strong", {}, `${formatCount(phones.length, "phone")} ${phones.length === 1 ? "is" : "are"} not connected`), createNode("p", {}, names));
+}
+
 function renderFindings() {
   const { findings = [], advice = [] } = swarm.view ?? {};
   getElement("findings").dataset.empty = isCurrent() ? "None." : "Not known: no current reports.";
   getElement("advice").dataset.empty = isCurrent() ? "No position stands out." : "Not known: no current reports.";
-  render(getElement("findings"), findings.map((finding) => createFinding(finding, FINDING_COLORS[finding.kind])));
+  render(getElement("findings"), findings.map((finding) => createFinding(finding, FINDING_COLORS[finding.kind])), createPhoneAlert());
   render(getElement("advice"), isCurrent() && advice.map((finding, index) => createFinding({ ...finding, names: "" }, ADVICE_COLOR, `${index + 1}. `)));
 }
 

@@ -3,7 +3,7 @@
 import { setAlarms } from "/assets/alarm.js";
 import { createNode, getElement, render } from "/assets/dom.js";
 import { dismissEndings, getEndingKey, listEndings } from "/assets/endings.js";
-import { formatCount, formatStatus, joinParts } from "/assets/format.js";
+import { formatCount, formatPosition, formatStatus, joinParts } from "/assets/format.js";
 import { INCIDENT_KINDS } from "/assets/map-style.js";
 import { onChange, scheduleRender } from "/assets/state.js";
 import { describeTask } from "/assets/task-state.js";
@@ -61,6 +61,7 @@ function createFailureCard(failure) {
 function createEndingCard(incident) {
   return createNode("article.entry", { key: incident.id, "data-ending": getEndingKey(incident), style: { "--entry-color": "var(--warning)" } },
     createNode("button.link", { click: () => openIncident(incident) }, `${incident.state === "cancelled" ? "Cancelled" : "Withdrawn"}: ${incident.kind === "mayday" ? formatSender(incident) : formatTitle(incident)}`),
+    incident.kind === "survivor" && createNode("p.muted", {}, joinParts(formatSender(incident), incident.name, incident.position && formatPosition(incident.position))),
     incident.assignee && createNode("p", {}, `It was ${formatStatus({ ...incident, status: "assigned" }).replace("A", "a")}.`));
 }
 

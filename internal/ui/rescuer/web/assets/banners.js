@@ -6,12 +6,12 @@ import { openConversation } from "./chat.js";
 import { formatContent, getDeliveryAddress, listUnread } from "./conversations.js";
 import { createNode, getElement, render } from "./dom.js";
 import { dismissEndings, listEndings } from "./endings.js";
-import { formatCaution, formatCount, formatName, formatStatus, formatTime, joinParts } from "./format.js";
+import { formatCaution, formatCount, formatName, formatPosition, formatStatus, formatTime, joinParts } from "./format.js";
 import { formatMarkerTitle } from "./hazards.js";
 import { getEndState, isOpen, isOwnAssignee, isOwnAssignment, log } from "./incidents.js";
 import { listUnconfirmedWithdrawals } from "./jobs.js";
 import { getDirection } from "./location.js";
-import { createOwnMaydayBanner, isMaydayUnanswered, listCancellationNotices } from "./mayday.js";
+import { createOwnMaydayBanner, isMaydayUnanswered, listCancellationNotices, reserveAnswerHeight } from "./mayday.js";
 import { selectReports } from "./reports.js";
 import { memoize, onChange, state } from "./state.js";
 import { loadValue, saveValue } from "./storage.js";
@@ -125,7 +125,7 @@ function listWithdrawalNotices() {
   const [first, ...others] = endings.filter((incident) => !incident.actions?.some(isOwnAssignee));
   return first ? [{
     id: `withdrawals ${loadValue("ended-cursor.survivor", 0)}`, title: `${others.length ? `${others.length + 1} findings` : "Finding"} withdrawn as a false alarm`, style: "neutral",
-    text: joinParts(formatName(first), first.name, getDirection(first.position), others.length && "the others are under Alerts, Latest"), dismiss: () => dismissEndings(endings),
+    text: joinParts(formatName(first), first.name, getDirection(first.position), first.position && formatPosition(first.position), others.length && "the others are under Alerts, Latest"), dismiss: () => dismissEndings(endings),
   }] : [];
 }
 
@@ -201,6 +201,7 @@ function renderBanners() {
   const { maydays = [], others = [], minor = [] } = state.status.address ? listNotices() : {};
   const hasUnseenMayday = maydays.some(isUnseen);
   render(getElement("own-banner"), createOwnMaydayBanner());
+  reserveAnswerHeight();
   render(getElement("other-banners"),
     hasUnseenMayday && createBanner(maydays),
     others.map(createBanner),

@@ -14,7 +14,7 @@ import { getRoute, leaveRoute, navigate } from "./navigation.js";
 import { discardUnsent, retryUnsent } from "./outgoing.js";
 import { createResponses } from "./responses.js";
 import { onChange, scheduleRender, state } from "./state.js";
-import { createLazyImage, createPictureButton, getAttachmentPath, getDataURL } from "./viewer.js";
+import { createLazyImage, createPictureButton, getAttachmentPath, getDataURL, isUndecodable } from "./viewer.js";
 import { createActionButton, createCount, createLabel, runAction } from "./widgets.js";
 
 /** @typedef {import("./conversations.js").Entry} Entry */
@@ -111,6 +111,7 @@ function createPhoto({ bytes = "", content_type, attachment }) {
 
 /** @param {Delivery | Message} message @param {string} author */
 function createContent(message, author) {
+  if (isPhoto(message) && isUndecodable(createPhoto(message))) return [createNode("p.notice", {}, "This photo is damaged and cannot be shown."), !message.attachment && createFile(message)];
   if (!isPhoto(message) || message.bytes && !DISPLAYABLE_TYPE.test(message.content_type ?? "")) return message.text === undefined ? createFile(message) : createNode("p.text", {}, message.text);
   return [
     createPictureButton("photo", createPhoto(message), `Photo from ${author}`),

@@ -115,6 +115,12 @@ const listOwnSectors = () => listOpenMarkerTasks().filter(({ marker }) => marker
 
 class RescuerMap extends MissionMap {
   footerPixels = 70;
+  /** The incident for which "Show on the map" has selected the spot. Its card comes first. */
+  subjectID = "";
+
+  handleClick() {
+    this.subjectID = "";
+  }
 
   /** Returns the most important first. */
   #listFeatures() {
@@ -174,7 +180,8 @@ class RescuerMap extends MissionMap {
 
   createSpotDetails() {
     const { at, radiusMetres } = this.spot ?? { at: { x: 0, y: 0 }, radiusMetres: 0 };
-    const hits = this.locateFeatures(this.#listFeatures()).filter((feature) => Math.hypot(feature.at.x - at.x, feature.at.y - at.y) <= radiusMetres);
+    const hits = this.locateFeatures(this.#listFeatures()).filter((feature) => Math.hypot(feature.at.x - at.x, feature.at.y - at.y) <= radiusMetres)
+      .sort((a, b) => Number(b.incident?.id === this.subjectID) - Number(a.incident?.id === this.subjectID));
     if (!hits.length) {
       const sectorNames = this.sectors.incidents.filter(({ marker }) => this.hasSpotWithin(marker?.outline)).map(({ name = "" }) => `in sector ${name}`);
       return [
@@ -212,6 +219,7 @@ fillLegend("search-legend", SEARCH_CLASSES, "■");
 onChange(() => {
   const [latitude, longitude] = (getRoute().focus ?? "").split(",").map(parseFloat);
   if (atlas.origin && isPosition({ latitude, longitude })) {
+    map.subjectID = getRoute().subject ?? "";
     leaveRoute("focus");
     const sector = listOwnSectors().find(({ marker: { position } }) => position?.latitude === latitude && position.longitude === longitude);
     if (sector) map.focusOutline(sector.marker.outline);

@@ -71,17 +71,29 @@ export function createOwnMaydayBanner() {
   const [mayday, incident] = [findShownMayday(), findOwnIncident()];
   if (!mayday && !incident) return null;
   const [isCancel, isRejected] = [mayday?.data?.cancel, mayday?.state === "rejected"];
+  const progress = state.status.revoked ? createLabel({ style: "problem", text: "It reaches nobody: this handheld is revoked" }) : mayday && createLabel(describeProgress(mayday));
+  // Once the command post has answered, that matters more than the delivery to the others.
+  const isAnswerFirst = Boolean(incident?.actions?.length) && !isMaydayUnanswered() && !isCancel && !isRejected && !state.status.revoked;
   return createNode(`div.banner.${isCancel ? "warning" : ""}`, { key: "own-mayday", id: "own-mayday" },
     createNode("div.row", {},
       createNode("div.grow", {},
         createNode("h3", {}, isCancel ? "Cancelling your mayday" : "Your MAYDAY"),
-        state.status.revoked ? createLabel({ style: "problem", text: "It reaches nobody: this handheld is revoked" }) : mayday && createLabel(describeProgress(mayday))),
+        !isAnswerFirst && progress),
       isRejected && createNode("button.danger", { click: () => sendMayday(mayday?.data ?? {}, mayday?.known_mayday_ids) }, "Retry"),
       !isRejected && !isCancel && createNode("button", { click: async () => await askConfirmation("Cancel your mayday?") && cancelMayday() }, "I am safe")),
     isMaydayUnanswered() && !incident?.actions?.length && createLabel({ style: "waiting", text: "Command post: Not acknowledged" }),
     !isCancel && createWarnings(incident?.warnings),
-    createResponses(incident && isMaydayUnanswered() ? { ...incident, status: "new" } : incident),
+    createResponses(incident && isMaydayUnanswered() ? { ...incident, status: "new" } : incident, true),
+    isAnswerFirst && progress,
     mayday && !isCancel && formatMissing(mayday) && createNode("p.muted", {}, formatMissing(mayday)));
+}
+
+/** Lets the other banners shrink the own one only down to the end of the latest answer. */
+export function reserveAnswerHeight() {
+  const banner = getElement("own-banner");
+  const answer = banner.querySelector(".response .text") ?? banner.querySelector(".response");
+  const height = answer ? answer.getBoundingClientRect().bottom - banner.getBoundingClientRect().top + banner.scrollTop : 0;
+  banner.style.setProperty("--answer-height", `${Math.ceil(height)}px`);
 }
 
 const dialog = getDialog("mayday-dialog");

@@ -3,7 +3,7 @@
 
 import { scheduleRender } from "./state.js";
 
-/** @typedef {{tab?: string, conversation?: string, overlay?: string, pane?: string, focus?: string}} Route */
+/** @typedef {{tab?: string, conversation?: string, overlay?: string, pane?: string, focus?: string, subject?: string}} Route */
 
 /** @returns {Route} */
 export const getRoute = () => history.state ?? {};

@@ -50,7 +50,7 @@ function describeJob({ state: jobState, finding, result, report_withdrawn: isWit
 
 /** @param {Job} job */
 function createReportStatus(job) {
-  if (job.report_withdrawn) return createLabel({ style: "waiting", text: "Report withdrawn" });
+  if (job.report_withdrawn) return (job.finding !== "nobody" || job.correction) && createLabel({ style: "waiting", text: "Report withdrawn" });
   if (!job.report) return null;
   const withdraw = async () => {
     if (await askConfirmation("Tell the team and the command post that this is a false alarm?")) showJob(await requestJSON(`${state.basePath}/jobs/${job.id}/withdraw`, { method: "POST" }));
@@ -77,7 +77,7 @@ function createJobCard(committed) {
   const isScanned = job.finding && !UNSUITABLE_TITLES[job.result?.verdict ?? ""];
   return createNode(`article.card.${label.style}`, { key: job.id, "data-state": job.state },
     createLabel(label, "h3"),
-    createNode("p.muted", {}, joinParts(job.name, formatTime(job.submitted_at), job.local && "scanned locally, on the handheld", job.urgent && "urgent", job.late && "late")),
+    createNode("p.muted", {}, joinParts(job.name, formatTime(job.submitted_at), job.local && (isScanned ? "scanned locally, on the handheld" : "given to the handheld, not to a drone"), job.urgent && "urgent", job.late && "late")),
     job.correction && createLabel({ style: "problem", text: CORRECTION_TEXTS[job.correction.state] }),
     job.finding && job.result?.verdict === "nobody_found" && !job.result.resolution_m && !job.result?.warnings?.some((warning) => warning.startsWith("ground resolution: unknown")) &&
       createNode("p.muted", {}, "The ground resolution is unknown, so a person may have been too small to detect."),
@@ -135,13 +135,18 @@ function createSummary(summary) {
   ];
 }
 
+/** On a short screen, the controls scroll with the list. */
+function scrollToTop() {
+  for (const id of ["scan", "scan-list"]) getElement(id).scrollTop = 0;
+}
+
 function renderScans() {
   const uploads = listUploads();
   const jobs = listing.jobs.filter(({ id }) => !uploads.some(({ parameters }) => parameters.retry_of === id));
   const list = getElement("scan-list");
   const showPage = (/** @type {string} */ before) => {
     selectJobs({ before });
-    list.scrollTop = 0;
+    scrollToTop();
   };
   render(getElement("scan-summary"), listing.summary && (countImages(listing.summary) > 1 || listing.group || listing.isLatestBatch) && createSummary(listing.summary));
   list.dataset.empty = listing.group ? "No image has this outcome." : "Choose a thermal image or video. A drone scans it, and the boxes appear here.";
@@ -158,7 +163,7 @@ function submitFiles(files) {
   enqueueFiles(files, { kind: getInput("scan-kind").value, urgent: getInput("scan-urgent").checked });
   getInput("scan-kind").value = "person";
   selectJobs({ group: "" });
-  getElement("scan-list").scrollTop = 0;
+  scrollToTop();
 }
 
 /** @param {string} id @param {(files: File[]) => void} handleFiles */

@@ -125,7 +125,8 @@ async function postUpload({ key, fileKey, parameters }, signal) {
   const body = await (await loadFile(fileKey))?.arrayBuffer().catch(() => undefined);
   if (!body && !parameters.retry_of) throw new Problem({ status: 410, code: "input_gone", detail: "" });
   const job = await postUntilAnswered(`${state.basePath}/jobs?${formatQuery({ ...parameters, report: !isBatchWithdrawn(parameters.batch) })}`, key, body, { signal, isUpload: true });
-  if (isBatchWithdrawn(parameters.batch)) enqueueWithdrawal(String(parameters.batch)); // an earlier attempt may have asked for a report
+  const batch = parameters.batch ?? job.batch; // a retry inherits its batch
+  if (isBatchWithdrawn(batch)) enqueueWithdrawal(String(batch)); // it marks the job as withdrawn, and an earlier attempt may have asked for a report
   return job;
 }
 

@@ -20,6 +20,8 @@ const loadingPaths = new Set();
 const retryTimes = new Map();
 /** @type {Map<string, string>} the object URL of each path, least recently used first */
 const pictureURLs = new Map();
+/** @type {Set<string>} the sources of the photos that the browser cannot decode */
+const undecodableURLs = new Set();
 /** @type {{content: VirtualNode, caption: string, isZoomed: boolean} | null} */
 let enlarged = null;
 
@@ -58,6 +60,16 @@ export const isPictureLoaded = (path) => Boolean(pictureURLs.get(path));
 /** Returns an image that is requested only while it is on the screen, because a request may cost airtime. @param {string} path @param {string} alt */
 export function createLazyImage(path, alt, placeholderURL = "") {
   return isPictureLoaded(path) ? createNode("img", { src: getPictureURL(path), alt, "data-loaded-path": path }) : createNode("img", { src: placeholderURL || undefined, alt: placeholderURL ? alt : "Loading", "data-path": path, "data-alt": alt });
+}
+
+/** Whether the browser has failed to decode image, and no other form of it is still to load. @param {VirtualNode} image */
+export const isUndecodable = ({ attributes }) => !attributes["data-path"] && undecodableURLs.has(String(attributes.src));
+
+/** @param {Event} event */
+function recordDecodingError({ target }) {
+  if (!(target instanceof HTMLImageElement && target.closest(".photo"))) return;
+  undecodableURLs.add(target.getAttribute("src") ?? "");
+  scheduleRender();
 }
 
 /** @param {Element} element */
@@ -120,6 +132,7 @@ function renderViewer() {
   ]);
 }
 
+document.addEventListener("error", recordDecodingError, { capture: true });
 onChange(renderViewer);
 onChange(() => queueMicrotask(loadVisibleImages)); // after every view has rendered
 addEventListener("scroll", loadVisibleImages, { capture: true, passive: true });

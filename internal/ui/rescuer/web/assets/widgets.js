@@ -78,9 +78,9 @@ export function createCoordinates(position) {
     text && createNode("button.small", { click: ({ currentTarget }) => copyText(text, currentTarget.previousSibling) }, copiedText === text ? "Copied" : "Copy"));
 }
 
-/** Returns a button that opens the rescuer's map at a position. @param {{position?: Position, sender_position?: Position}} located */
-export function createMapButton({ position, sender_position: target = position }) {
-  return isPosition(target) && createNode("button.small", { click: () => navigate({ tab: "map-view", focus: `${target.latitude},${target.longitude}` }) }, "Show on the map");
+/** Returns a button that opens the rescuer's map at a position. @param {{id?: string, position?: Position, sender_position?: Position}} located */
+export function createMapButton({ id, position, sender_position: target = position }) {
+  return isPosition(target) && createNode("button.small", { click: () => navigate({ tab: "map-view", focus: `${target.latitude},${target.longitude}`, subject: id }) }, "Show on the map");
 }
 
 /**
