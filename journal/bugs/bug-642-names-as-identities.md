@@ -36,7 +36,7 @@ Person A holds a callsign and sends a mayday. The disk is lost.
 
 Every surviving disk, request and packet is the same in both. A's incident must move in the first history and must not in the second. A secret on the phone would not decide either, because `same_person` also serves a new phone.
 Continuing nobody would be wrong after every single lost disk: the assignee would go to the old position, and the sender could not cancel. Continuing the only known holder is wrong only after two lost disks and a reused callsign, so that rule stays.
-Seed 59001271 of the random histories showed another person's position once, and did not repeat. By its log, an image with an unidentified person's mayday was put back after a second lost disk, and that person was taken for the only known holder, who came later.
+Seeds 59001271 and 59002073 of the random histories each showed another person's position once. By their logs, an image with an unidentified person's mayday was put back after a second lost disk, and that person was taken for the only known holder, who came later.
 The proof does not cover a pairing of B that a post has but the handheld still lacks. Waiting for a post there would make the first history wrong for as long as none is in reach.
 
 ## Open

@@ -33,7 +33,7 @@ The rule for rewordings changed two tests. The oracle now expects only the scope
 
 An edit still missed two kinds of reader: one of whom its author did not know, and one who lacked an earlier text. No rule can give them the text, because its author cannot tell a public rewording from a private one.
 But the position needs no text. A change without addresses that moves the marker is now followed by a `move`: a status event whose header has the position and the outline.
-Its message goes to the known readers that the edit omits, and repairs bring it to every holder of an earlier edit, as they do a deletion. The fold applies it to the edits with a lower clock.
+Its message goes to the posts and to the known readers that the edit omits, and repairs bring it to every holder of an earlier edit, as they do a deletion. The fold applies it to the edits with a lower clock.
 
 A rescuer's edit of over 4 KiB to a marker for all hands waited for the next repair, 20 s in a test. Its `move` now goes to all hands, and makes each start a comparison after 2 s plus the spread of a start.
 
@@ -45,13 +45,17 @@ A rescuer's edit of over 4 KiB to a marker for all hands waited for the next rep
 
 A repetition of the moved marker stays below the move's clock, so that it undoes no text that its handheld lacks.
 
-**Cost.** One event without a body for each move of a marker that is not for all hands. The sixth release stores it and keeps the old position. The frozen layout gains the line of this kind.
+The first version did not address the posts, and lost a `move` with its author's disk in history 60000144 of the generator with tasks.
+With separate processes and TAK, that version gave a known reader the position after 0.1 s and an unknown one after 41 s, and an edit of 5 KB reached another team after 2.6 s.
+
+**Cost.** One short message for each move of a marker that is not for all hands. The sixth release stores it and keeps the old position. The frozen layout gains the line of this kind.
 
 **Tests.** `console/marker_move_test.go`. The two former known-issue tests required the new *text*, which is the leak above; they now require the position and forbid the text.
 `TestUnaddressedEditGivesAPrivateText…` again requires that an edit with a new text reaches the earlier reader, with its position and version. The oracle has `checkMovedMarkers`.
 
 ## Open
 
+- A `move` is a message of its own, so a disk that is lost just after the edit can take it along.
 - By the code, a handheld keeps only the highest edit of each audience. If a public text replaces a private one for the same audience, a device that missed this and edits the private one spreads it.
 - By the code, a `move` that a handheld got under the sixth release applies only after its next check of the indexes, and one revives no marker that is deleted there.
 - A repetition that crosses a correction on its way to a connected device counts as an edit, because the gateway cannot tell it from a deliberate undo.

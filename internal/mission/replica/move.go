@@ -24,13 +24,14 @@ func needsMove(e *event.Event, body []byte, edits []*event.Record, move *event.R
 	}))
 }
 
-// sendMove takes each new event. Its message goes to the known readers that the message of an own edit omits, and repairs bring it to the others.
+// sendMove takes each new event. Its message goes to the known readers that the message of an own edit omits, and to the command
+// posts, so that it outlasts this handheld. Repairs bring it to the others.
 func (r *Replica) sendMove(step *input, t *transaction) {
 	edit := step.record
 	if !step.isOwn || edit.Kind != event.KindMarker || edit.NoticeDigest == "" {
 		return
 	}
-	move, scopes := edit.GetMove(), []event.Scope(nil) // of the recipients
+	move, scopes := edit.GetMove(), []event.Scope{event.Posts} // of the recipients. The posts have every edit without addresses.
 	if move.IsEditOversized = slices.Contains(edit.Scopes, event.All); move.IsEditOversized {
 		if scopes = slices.Clone(edit.Scopes); len(encodeJSON(move)) > maxSentMoveBytes {
 			move.Position, move.Outline = nil, nil

@@ -117,3 +117,16 @@ func TestOversizedEditForAllHandsIsFetchedBeforeTheNextRound(t *testing.T) {
 		}
 	})
 }
+
+func TestMoveOutlastsItsAuthor(t *testing.T) {
+	runMission(t, func(m *mission) {
+		m.moveMarker(markerEdit{1, "first", ""}, 0)
+		m.moveMarker(markerEdit{1, "first", "h3"}, 0)
+		m.deliverAll()
+		m.moveMarker(markerEdit{2, "second", ""}, 500)
+		m.deliverMessagesOf(m.nodes[2], m.nodes[0], 0)
+		m.revoke(2)
+		m.deliverAll()
+		m.requireMarker(m.nodes[3], "first", 500)
+	})
+}
