@@ -21,6 +21,9 @@
 An input that kills that process is still counted at once. So for a kind that the runner isolates, eight deaths of one drone count as one crash, and the job is not withheld before that.
 Never counting them would let a real fault of the isolation crash drones for ever. An external command can exhaust the computer, and keeps its four tries.
 
+On real processes, two drones whose scan processes were paused 94% of the time were killed every 12 s during one long scan. It failed after five kills at d6548b79, and succeeded after six with the fix.
+The trial `power_cuts` itself passed six starved runs with each of the two builds, so it did not show the difference.
+
 The stored count gains a second number, which is absent from earlier records. No packet has changed.
 
 **Tests.** `job.TestJobSurvivesASeriesOfPowerLossesThatOutpaceItsExecution`, `TestIsolatedJobSurvivesPowerLossesThatEachInterruptItsExecution` and `TestIsolatedJobThatAlwaysCrashesStillEnds`.
