@@ -247,6 +247,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Check of the fixes for videos and cameras](check-of-video-fixes.md)
 - [Check of the fixes for TAK, arming, quotas and failed loads](check-of-tak-arming-and-quota-fixes.md)
 - [Check of the fixes for statuses, markers, tasks and exports](check-of-status-and-marker-fixes.md)
+- [Check of the fixes for group keys, closures, pairing, dropped frames and imports](check-of-key-import-and-pairing-fixes.md)
 - [What the fixes of format 6 cost at the peak load](cost-of-the-bug-fixes.md)
 
 ## Bugs

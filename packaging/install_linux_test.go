@@ -38,7 +38,8 @@ func TestInstallationLetsTheServiceWriteToItsDataDirectory(t *testing.T) {
 		`{"data_directory": "/mnt/a,b", "store_mb": 9000}`:    "/mnt/a,b",
 		"{data_directory: '/srv/node', store_mb: 9000}":       "/srv/node",
 		"# data_directory: /mnt/old\ndata_directory: state\n": "/etc/swarmnet/state",
-		"store_mb: 9000": "/etc/swarmnet/data",
+		"data_directory :\t/mnt/ssd\t\n":                      "/mnt/ssd",
+		"store_mb: 9000":                                      "/etc/swarmnet/data",
 	} {
 		directory := createInstallationFiles(t, map[string]string{"export/addresses.ip": "", "export/drone.yaml": config, "card/etc/swarmnet/addresses.ip": ""})
 		output, err := runInstaller(directory)

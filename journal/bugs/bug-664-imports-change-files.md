@@ -16,6 +16,7 @@
 | The console's own export imported as duplicates | The UID hashes the first name and the order of the corners | A sector with the same present name and outline, in any direction, takes the existing UID. Stored UIDs stay valid |
 | `Snippet`, `address`, untyped `ExtendedData`, `class` and a collection's description had no note | The reader listed the elements to name | It names every other child of a placemark, except those of the view. `class` is ignored only for CalTopo's two values |
 | A hole counted as search area, and got a cell | An outline is one ring | The hole joins the ring along an edge of no width, against its direction. A second ring in the marker was rejected, because an earlier release would draw the hole as area |
+| A hole across the outline added ground, and two holes gave their overlap back, as a check of the previous fix showed | Only one point of a hole was checked | A hole with over 1% of its area outside the remaining sector stays in, with a note |
 | A cell was 2 m wide | Each cut square was a cell | A remainder below 4% of a square joins a larger neighbor that it touches, in the same way |
 | `bounds` with the wrong sign mirrored a conforming map | Such a file equals one with rows from the north | The mission's origin decides: `bounds` never move a map away from it |
 | A KMZ of 15 KB took 3.1 GB | All features were decoded before any was counted | Features are decoded one at a time, and markup, depth and a shape's parts are counted first. The post's peak is 94 MiB for that file |

@@ -8,4 +8,6 @@
 
 **Fix.** Such maydays are among the roots that are folded again when the readers may change, which now includes each change of the paired phones.
 
+A check of this fix found the same fault on a replacement, because the mayday names the lost handheld. Its phones now count too (`fold/readers_test.go`).
+
 **Test.** `api.TestMaydayMovesFromTheOwnerToAPhoneThatIsPairedAgain`. **Cost.** A pairing folds the same few roots again as a move to another team.

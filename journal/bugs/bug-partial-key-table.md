@@ -31,4 +31,7 @@ The same happened after one revocation, if the sender left a partition once its 
 
 `bulletin.TestMaydayReachesAPostThatLacksItsGroupKey` fails without it.
 
-**Open.** Other rescuers of that partition, and the posts for a text to all hands, get it only with a whole table. So does a post if the sender loses its link between the storing of the mayday and that of its repeat, or changes partitions between sending and storing it.
+A check of this fix showed that the mayday could read `stored` before its repeat was, and a sender that left then never reached the post: 2 of 17 runs on real processes.
+It now reads `queued` until both are stored, which `bulletin.TestMaydayIsStoredOnlyWithItsRepeatForThePosts` checks. That costs the time between the two acknowledgements.
+
+**Open.** Other rescuers of that partition, and the posts for a text to all hands, get it only with a whole table. So does a post if the sender changes partitions between sending the mayday and storing it.

@@ -77,7 +77,7 @@ func (f *folder) wasAddressedInTeam(root *event.Record, team event.Scope) bool {
 // ListTeamDependents returns the roots among records whose readers may change if this handheld moves to another team, or pairs a phone.
 func ListTeamDependents(view Viewpoint, records []*event.Record) (ids []message.ID) {
 	isOwnPhone := func(scope event.Scope) bool {
-		return scope.Kind == event.ScopePerson && scope.Handheld == view.Self && scope.Name != ""
+		return scope.Kind == event.ScopePerson && view.IsOwn(scope.Handheld) && scope.Name != ""
 	}
 	for _, root := range records {
 		if root.Kind == event.KindMayday && root.GetAuthor() != view.Self && slices.ContainsFunc(root.Scopes, isOwnPhone) { // the owner may stand in for that phone

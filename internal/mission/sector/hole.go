@@ -13,6 +13,8 @@ const (
 	maxDescribedHoleCount = 5
 	// maxCutHoleCount bounds the work for one polygon.
 	maxCutHoleCount = 20
+	// maxOutsideShare allows for the rounding of a hole that touches the outline.
+	maxOutsideShare = 0.01
 )
 
 func convertRing(ring []geo.Point) (outline client.Outline) {
@@ -29,12 +31,15 @@ func cutHoles(whole client.Marker, holes [][]geo.Point) (cut client.Marker, tole
 	isClockwise, cutCount := corners.getSignedArea() < 0, 0
 	for _, ring := range holes[:min(len(holes), maxCutHoleCount)] {
 		checked, holeToleranceM, err := New("", convertRing(ring))
-		if err != nil || !corners.contains(origin.Project(checked.Position.Latitude, checked.Position.Longitude)) {
+		if err != nil {
 			continue
 		}
 		var hole polygon
 		for _, corner := range checked.Outline {
 			hole = append(hole, origin.Project(corner[1], corner[0]))
+		}
+		if hole.measureShareOutside(corners) > maxOutsideShare { // joining would add that part to the sector
+			continue
 		}
 		if (hole.getSignedArea() < 0) == isClockwise { // a canvas fills by the nonzero rule
 			slices.Reverse(hole)

@@ -88,3 +88,17 @@ func TestCellsCoverARandomPolygonOnceAndNotItsHoles(t *testing.T) {
 		require.LessOrEqual(t, mismatchCount, 2, "trial %d; corners are rounded to 0.1 m", trial)
 	}
 }
+
+func TestHoleAcrossTheOutlineOrAnotherHoleIsNotCutAndHasANote(t *testing.T) {
+	const outer, first = "[[0, 0], [0.01, 0], [0.01, 0.01], [0, 0.01]]", "[[0.001, 0.001], [0.005, 0.001], [0.005, 0.005], [0.001, 0.005]]"
+	for hole, expectedNoteCount := range map[string]int{
+		"[[0.006, 0.003], [0.012, 0.003], [0.012, 0.006], [0.006, 0.006]]": 1,
+		"[[0.003, 0.003], [0.009, 0.003], [0.009, 0.009], [0.003, 0.009]]": 1,
+		"[[0.006, 0.003], [0.01, 0.003], [0.01, 0.006], [0.006, 0.006]]":   0, // it only touches the outline
+	} {
+		sectors, notes, err := ParseFile(fmt.Appendf(nil, `{"type": "Polygon", "coordinates": [%s, %s, %s]}`, outer, first, hole))
+		require.NoError(t, err)
+		require.Len(t, notes, expectedNoteCount, hole)
+		require.Zero(t, countCovering(sectors, 0.011, 0.0045)+countCovering(sectors, 0.004, 0.0045), hole)
+	}
+}

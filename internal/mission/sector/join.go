@@ -38,3 +38,23 @@ func (p polygon) contains(point geo.Point) bool {
 	crossings := slices.DeleteFunc(geo.AppendCrossings(nil, p, point.Y), func(x float64) bool { return x > point.X })
 	return len(crossings)%2 == 1
 }
+
+// measureShareOutside returns about the share of the area of p that other does not contain. p must have an area.
+func (p polygon) measureShareOutside(other polygon) float64 {
+	measureSpans := func(crossings []float64) (lengthM float64) {
+		for span := range slices.Chunk(crossings, 2) {
+			lengthM += span[1] - span[0]
+		}
+		return lengthM
+	}
+	low, high := geo.GetBounds(p)
+	var lengthM, outsideM float64
+	for index := range surveyLineCount {
+		y := low.Y + (float64(index)+0.5)/surveyLineCount*(high.Y-low.Y)
+		own, others := geo.AppendCrossings(nil, p, y), geo.AppendCrossings(nil, other, y)
+		ownM, othersM := measureSpans(own), measureSpans(others)
+		differenceM := measureSpans(geo.AppendCrossings(others, p, y)) // the symmetric difference, by the even-odd rule
+		lengthM, outsideM = lengthM+ownM, outsideM+(differenceM+ownM-othersM)/2
+	}
+	return outsideM / lengthM
+}

@@ -25,6 +25,8 @@ const (
 	maxNameRunes = 80
 	// minAreaM2 is one cell of the searched ground.
 	minAreaM2 = 16
+	// surveyLineCount is the number of parallels along which an area is sampled.
+	surveyLineCount = 63
 )
 
 // ErrInvalid is wrapped by every error of this package.
@@ -57,14 +59,13 @@ func (p polygon) unproject(origin geo.Origin) (outline client.Outline) {
 
 // survey returns a point inside p, and about its area. Both follow the even-odd rule, so p may be concave or cross itself.
 func (p polygon) survey() (inside geo.Point, areaM2 float64) {
-	const lineCount = 63
 	low, high := geo.GetBounds(p)
 	var best float64
-	for index := range lineCount {
-		share := (float64(index) + 0.5) / lineCount
+	for index := range surveyLineCount {
+		share := (float64(index) + 0.5) / surveyLineCount
 		y := low.Y + share*(high.Y-low.Y)
 		for span := range slices.Chunk(geo.AppendCrossings(nil, p, y), 2) {
-			areaM2 += (span[1] - span[0]) * (high.Y - low.Y) / lineCount
+			areaM2 += (span[1] - span[0]) * (high.Y - low.Y) / surveyLineCount
 			if score := (span[1] - span[0]) * min(share, 1-share); score > best {
 				best, inside = score, geo.Point{X: (span[0] + span[1]) / 2, Y: y}
 			}

@@ -48,3 +48,36 @@ func TestMaydayReachesAPostThatLacksItsGroupKey(t *testing.T) {
 		require.ElementsMatch(t, test.expected, bodies, name)
 	}
 }
+
+func TestMaydayIsStoredOnlyWithItsRepeatForThePosts(t *testing.T) {
+	f, sender := newFixture(t), h(2)
+	f.PublishRevocation(sender, h(1))
+	f.Run(3 * time.Second)
+	// Only the repeat has a datagram of repeatBytes.
+	const repeatBytes = 3000
+	isRepeatLost := true
+	f.FilterDatagram = func(_ mesh.NodeID, datagram simulator.Datagram) bool {
+		return !isRepeatLost || datagram.Protocol == mesh.ProtocolBulletin || len(datagram.Payload) < repeatBytes
+	}
+	messages, storedCount := f.GetHandheld(sender).Messages, 0
+	f.Kill(h(0))
+	sent, err := messages.Send(message.Request{
+		Content:         message.Content{Channel: message.AllHands, Urgent: true, Body: []byte("mayday")},
+		BuildRepeatBody: func(message.ID) []byte { return make([]byte, repeatBytes) },
+	})
+	require.NoError(t, err)
+	messages.Observe(func(status message.Status) {
+		if status.ID == sent.ID && status.State == message.Stored {
+			storedCount++
+		}
+	})
+	for expectedCount, expected := range []message.State{message.Queued, message.Stored} {
+		f.Run(10 * time.Second)
+		status, err := messages.ReadStatus(sent.ID.String())
+		require.NoError(t, err)
+		require.Equal(t, expected, status.RepeatState)
+		require.Equal(t, expected, status.State)
+		require.Equal(t, expectedCount, storedCount)
+		isRepeatLost = false
+	}
+}

@@ -304,6 +304,9 @@ func (b *outbox) getStatus(m *outgoing) Status {
 	status := m.getStatus(waiting, revoked)
 	status.Revoked = append(status.Revoked, b.listUnnamedRevoked(m)...)
 	status.RepeatState = b.getRepeatState(m)
+	if status.State == Stored && b.hasUnstoredPairKeyRepeat(m) {
+		status.State, status.Drones, status.CopyCount = Queued, [2]mesh.NodeID{}, 0
+	}
 	if len(waiting) > 0 && m.getSyncedProgress().state != Pending && b.keyring.IsRevoked(b.Self.ID) {
 		status.State, status.Detail = Rejected, ErrRevoked.Error()
 	}

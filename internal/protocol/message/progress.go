@@ -114,11 +114,12 @@ func (b *outbox) archiveMessage(m *outgoing) {
 	}, operations...)
 }
 
-// notifyObservers reports the new state of m, unless deferred recipients keep it Queued.
+// notifyObservers reports the new state of m, unless deferred recipients or its repeat keep it Queued.
 func (b *outbox) notifyObservers(m *outgoing) {
 	if status := b.getStatus(m); status.State != Queued || m.getSyncedProgress().state == Queued {
 		for _, observer := range b.observers {
 			observer(status)
 		}
 	}
+	b.notifyOriginal(m)
 }

@@ -187,3 +187,26 @@ func (b *outbox) getRepeatState(m *outgoing) State {
 	}
 	return ""
 }
+
+// isPairKeyRepeatOf reports whether m, which may be nil, is the repeat that reaches the recipients of original without its group key.
+// A late repeat does not count, because original may have been shown as Stored before it.
+func (m *outgoing) isPairKeyRepeatOf(original *outgoing) bool {
+	return m.isRepeatOf(original) && original.hasAudience() && !m.hasAudience() && m.id.Sequence != original.lateRepeatSequence
+}
+
+// hasUnstoredPairKeyRepeat reports whether a command post may still need the sender to get m, although drones may have m.
+func (b *outbox) hasUnstoredPairKeyRepeat(m *outgoing) bool {
+	repeat := cmp.Or(b.open.Get(m.id.Sequence+1), b.finished.Get(m.id.Sequence+1))
+	return repeat.isPairKeyRepeatOf(m) && repeat.getSyncedProgress().state == Queued
+}
+
+// notifyOriginal reports the message that hasUnstoredPairKeyRepeat has kept Queued, if repeat has just left that state.
+func (b *outbox) notifyOriginal(repeat *outgoing) {
+	synced := repeat.getSyncedProgress()
+	if !repeat.isRepeat() || synced.state != Stored && (!synced.state.IsFinal() || synced.drones[0] != 0) {
+		return
+	}
+	if original := b.open.Get(repeat.id.Sequence - 1); original != nil && repeat.isPairKeyRepeatOf(original) && original.getSyncedProgress().state == Stored {
+		b.notifyObservers(original)
+	}
+}
