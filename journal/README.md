@@ -350,6 +350,10 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [623: A mayday or an urgent order waited behind ordinary work](bugs/bug-623-maydays-behind-ordinary-work.md)
 - [624: A mayday does not take a path that exists](bugs/bug-624-mayday-paths.md)
 - [624: The search for other partitions delayed other handhelds' maydays](bugs/bug-624-search-delays-maydays.md)
+- [624: A mayday reached some handhelds of a crowd after 30 s](bugs/bug-624-crowd.md)
+- [624: A message missed a ferry without GPS](bugs/bug-624-ferry-without-gps.md)
+- [A handheld in coverage got no message from afar for 100 s](bugs/bug-directory-lost-registration.md)
+- [A drone on Wi-Fi kept a handheld's former anchor](bugs/bug-directory-lost-news.md)
 - [625: A message was accepted that could never be sent or read](bugs/bug-625-unsendable-messages.md)
 - [626: Unbounded work in one turn of the event loop](bugs/bug-626-bounded-turns.md)
 - [627: A picture had fewer copies than its message claimed](bugs/bug-627-copies-of-pictures.md)

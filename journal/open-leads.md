@@ -61,8 +61,7 @@ Unless a line says otherwise, these come from reading the code of 843f9177, and 
 
 **From the work on overload**
 
-- [One handheld of 16,700 got no messages](large-after-the-overload-fixes.md#a-second-pair-on-noisy-machines) in a run on real processes. This comes first.
-- Handhelds of a crowd [lose their drone](wifi-on-many-machines.md#after-the-work-on-overload) for tens of seconds.
+- Handhelds of a crowd [fail to join a drone](bugs/bug-624-crowd.md#open) for up to 19 s.
 - Recovery seed 13188 [relapses a minute after it has recovered](recovery-search.md), which may be another stable state.
 - No independent test has tried the new flow window, the key broadcast, the failure reports, the later refusal or the yielding repeats. A busy host [checks only a fifth of its scans](bugs/bug-673-processor-time.md).
 - Nobody has timed the revocation of a drone at the peak load, or run the key broadcast beside 843f9177.
@@ -73,7 +72,6 @@ An audit of 843f9177 found these.
 
 | Test | Weakness | What it may hide |
 |---|---|---|
-| `TestNewsOnTheFloodLinksReachesEveryDrone` | It accepts 10% of outdated records | Lost directory updates, which are now a known issue |
 | Wi-Fi trials | At most two mass maydays, and 10 s more after an `unknown` job. `go test` runs 7 seeds, and about 1 in 200 fails. Four failing seeds were removed from `simulations.txt` | Slow deletions, and backlogs on Europe's channels |
 | [Declared changes](test-changes.md) | A backlog keeps 3% of a radio instead of 5%, and receipts are collected over 12 drones instead of 20 | Slow backlogs |
 | `.ci/run` | It runs 19 of 67 field trials, and the upgrade tests skip without Git history | Regressions in upgrades and stalls |

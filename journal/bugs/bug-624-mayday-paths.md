@@ -31,4 +31,8 @@ With all drones reachable there is none. Posts and gateways [search less](bug-62
 
 - **A gateway on a channel with radar detection is still not found** (`TestKnownIssueGatewayOnARadarChannelIsNotFound`). No fix was built. The caller may not send there, so only periodic visits of every idle
   handheld to the meeting channel could find it, at about 0.8 s each. `field/wifi` refuses such channels for the access radio, so only the model has the case.
+  The caller spends about a quarter of its time on that channel, so finding it within 30 s would take a visit every few seconds, of every handheld on four of eleven channels.
+- **Two radios of which one only sends and the other only receives give no link** (`TestKnownIssueOneWayRadiosGiveNoLink`). No fix was built. A node never hears the address to which it could send, and the frozen packets do not carry it.
+  Broadcast data would make every other neighbor ask for a new handshake. Deriving the address from the other subnet is untried, and needs a link that answers elsewhere than to a packet's source.
+- [Handhelds of a crowd](bug-624-crowd.md#open) can fail to join a drone for many seconds.
 - Messages from others to a handheld beyond four relays wait until it has a path again. A sender that has a lone drone gives no parcels to carriers.

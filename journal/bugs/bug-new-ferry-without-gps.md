@@ -19,7 +19,7 @@ The table has `shuttle.yaml` without GPS on seeds 31 to 38, where about 830 mess
 
 **Rejected.** The simulator keeps a flight plan without a fix, but a real autopilot gives none.
 
-**What remains.** A departure can be missed: that happens on 4 of the seeds 31 to 46, which `TestKnownIssueMessageMissesAFerryWithoutGPS` runs. A drone that leaves in a group, or whose links break without fading, is not predicted. Only copies on every drone would cover that.
+**What remains.** A departure can be missed: that happened on 4 of the seeds 31 to 46, until [a later fix](bug-624-ferry-without-gps.md). A drone that leaves in a group, or whose links break without fading, is not predicted. Only copies on every drone would cover that.
 Until its links break, such a drone has the same signal levels as one that stays, and afterwards it cannot be loaded. No prediction can therefore be exact. Copies on all of 150 drones would multiply the airtime of
 every waiting message by up to 150, also for handhelds that are only switched off; that was not tried. A missed departure loses nothing: both custodians keep the message for the next one.
 

@@ -132,10 +132,21 @@ func (l *Log) offerPage(c *client) {
 }
 
 func (l *Log) sendOffers(handheld mesh.NodeID, entries []*entry) {
+	urgentCount := 0
+	for _, e := range entries {
+		if e.isUrgent() {
+			urgentCount++
+		}
+	}
+	urgentClass := l.selectRepairClass(handheld, urgentCount)
 	for _, e := range entries {
 		if !e.isDeleted && e.pending.Has(handheld) {
+			class := mesh.ClassRepair
+			if e.isUrgent() {
+				class = urgentClass
+			}
 			l.environment.Counters["all_hands_offers"]++
-			l.sendRecord(handheld, mesh.ClassRepair, &record{kind: kindOffer, flags: selectFlag(e.isUrgent(), flagUrgent), Entry: e.Entry})
+			l.sendRecord(handheld, class, &record{kind: kindOffer, flags: selectFlag(e.isUrgent(), flagUrgent), Entry: e.Entry})
 		}
 	}
 }

@@ -90,6 +90,18 @@ func (l *Log) selectFloodClass(link *mesh.Link) mesh.Class {
 	return mesh.ClassRepair // no backlog of messages excludes it
 }
 
+// selectRepairClass returns the class of the offers of count urgent entries to peer, or of the deliveries that it has requested. Above a
+// crowd, a drone's batches can wait for ten seconds, so a few such records pass a late one.
+func (l *Log) selectRepairClass(peer mesh.NodeID, count int) mesh.Class {
+	const maxCount = 16
+	if 0 < count && count <= maxCount && peer.IsHandheld() && l.isCalm() &&
+		l.network.HasUnacknowledged(peer, mesh.ClassRepair, l.environment.Clock.Now()-batchTimeout) {
+		l.environment.Counters["all_hands_repair_escalations"]++
+		return mesh.ClassUrgent
+	}
+	return mesh.ClassRepair
+}
+
 // escalateIfLate sends entries, which a batch takes to drone now, again as urgent ones if that is unacknowledged after batchTimeout.
 func (l *Log) escalateIfLate(drone mesh.NodeID, entries []*entry) {
 	sentAt := l.environment.Clock.Now()

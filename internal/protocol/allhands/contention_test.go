@@ -94,6 +94,19 @@ func TestMaydayOvertakesBatchesThatDoNotArrive(t *testing.T) {
 	s.waitUntil(5*batchTimeout, "the last handheld has it", func() bool { return s.handhelds[5].hasReceived(sent.ID) })
 }
 
+func TestClientThatMissedAMaydayGetsItAlthoughItsDronesBatchesDoNotArrive(t *testing.T) {
+	s := newLine(t, 3, 3, 0)
+	s.Hold, s.isAccessRepairStuck = 200*time.Millisecond, true
+	s.Filter = func(datagram harness.Datagram) bool {
+		return datagram.Class == mesh.ClassUrgent || datagram.Destination != h(2)
+	}
+	s.Disconnect(h(2), d(2))
+	sent := s.publishEntry(0, PriorityMayday, 200, false)
+	s.Run(3 * time.Second)
+	s.Connect(h(2), d(1))
+	s.waitUntil(2*batchTimeout, "the client has it", func() bool { return s.handhelds[2].hasReceived(sent.ID) })
+}
+
 func TestLoadedMeshLinkCarriesAnExpeditedEntryInItsBatch(t *testing.T) {
 	s, classes := newLine(t, 4, 4, 0), map[mesh.NodeID]mesh.Class{}
 	s.Hold = maxExpeditedHold

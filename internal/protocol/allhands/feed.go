@@ -108,7 +108,8 @@ func (l *Log) serveFeed(f *feed) {
 		l.feeds.Delete(f.peer)
 		return
 	}
-	classes := [queueCount]mesh.Class{queueUrgent: mesh.ClassUrgent, queueRequestedUrgent: mesh.ClassRepair, queueOrdinary: mesh.ClassMessage}
+	classes := [queueCount]mesh.Class{queueUrgent: mesh.ClassUrgent, queueOrdinary: mesh.ClassMessage}
+	classes[queueRequestedUrgent] = l.selectRepairClass(f.peer, f.queues[queueRequestedUrgent].Len())
 	if f.isAwaited && !l.isCalm() {
 		l.serveAwaited(f)
 	}

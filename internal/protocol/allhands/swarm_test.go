@@ -24,8 +24,8 @@ type swarm struct {
 	capacityBytes int
 	drones        []*testDrone
 	handhelds     []*testHandheld
-	// isRepairStuck makes the links between drones report every ClassRepair datagram as unacknowledged.
-	isRepairStuck bool
+	// isRepairStuck makes the links between drones report every ClassRepair datagram as unacknowledged, and isAccessRepairStuck the others.
+	isRepairStuck, isAccessRepairStuck bool
 }
 
 type testDrone struct {
@@ -69,7 +69,7 @@ func (n testNetwork) IsReachable(id mesh.NodeID) bool {
 }
 
 func (n testNetwork) HasUnacknowledged(peer mesh.NodeID, class mesh.Class, _ time.Duration) bool {
-	return n.swarm.isRepairStuck && class == mesh.ClassRepair && peer.IsDrone()
+	return class == mesh.ClassRepair && (n.swarm.isRepairStuck && peer.IsDrone() || n.swarm.isAccessRepairStuck && peer.IsHandheld())
 }
 
 func (testNetwork) GetPartition(mesh.NodeID) mesh.NodeID { return 0 }
