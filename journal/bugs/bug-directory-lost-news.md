@@ -35,3 +35,5 @@ A periodic comparison with a neighbor was not built. It would repair any gap, bu
 | Repeating only changes | 6.9 MB | 4,698 B/s | 351, 1,428 ms | All |
 
 `TestNewsOnTheFloodLinksReachesEveryDrone` again accepts no outdated record.
+
+On `wifi-small.yaml` for 30 s, seeds 7701 to 7703, all jobs are on time before and after. The message p50 is 218, 216, 238 ms against 209, 204, 241 at d6548b79, and the p99 641, 723, 660 against 609, 681, 679. Those builds differ in other fixes too.

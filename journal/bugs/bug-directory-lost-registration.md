@@ -35,5 +35,5 @@ The invariant: a handheld that has a link to a connected mesh is reachable in bo
 ## Result and cost
 
 On that seed without load, the handhelds with a link of which neither rendezvous drone had a usable record were, from 7 to 12 s after the start, 1, 1, 1, 2, 2 and 3. They are now none.
-The run with load delivers the message to h7339. The four undelivered messages that its report prints are for two handhelds that leave all drones' range. The directory sends 3% more bytes, in 21% more datagrams, and the message p99 is 207 instead of 213 ms.
+With load, nine messages are undelivered after the short drain. The four that the report prints are for two handhelds that leave all drones' range, and the others were not read. The directory sends 3% more bytes, in 21% more datagrams, and the message p99 is 207 instead of 213 ms.
 That run was ready after 6.8 instead of 3.1 s. In a repetition without load, the wait was for one to three drones, whose cause was not traced.
