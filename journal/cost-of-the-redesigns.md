@@ -44,6 +44,7 @@ A change of the code shifts a seed's random numbers, so these seeds reproduce on
 | Generator | Seeds | What is known |
 |---|---|---|
 | `console.TestRandomHistoriesConverge` | 4 of 4,600, then 1 of 720, then 3 of 1,080 | Seven have [a fix](mission-log-check.md#a-second-round-of-histories). For 3850, 20819 and 50054 the cause is inferred from the symptom, because a seed does not repeat its history. The log of the one in 720 was lost. With the fixes, 1,640 new histories passed |
+| The same, after the marker's `move` | 3 of 1,650 new ones, and the default seed 4 once | Two have [fixes](bugs/bug-645-rescuers-and-posts-disagree.md), and one is [the limit of `same_person`](bugs/bug-642-names-as-identities.md#same_person-cannot-be-right-in-every-history). In seed 4 a stored withdrawn finding differed from the fold. Its log was lost, and over 100 repeats passed. It may be the unlinked extensions of 645 |
 
 ## A test that passes by the luck of its seed
 

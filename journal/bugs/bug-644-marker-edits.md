@@ -46,7 +46,7 @@ A rescuer's edit of over 4 KiB to a marker for all hands waited for the next rep
 A repetition of the moved marker stays below the move's clock, so that it undoes no text that its handheld lacks.
 
 The first version did not address the posts, and lost a `move` with its author's disk in history 60000144 of the generator with tasks.
-With separate processes and TAK, that version gave a known reader the position after 0.1 s and an unknown one after 41 s, and an edit of 5 KB reached another team after 2.6 s.
+With separate processes and TAK, that version gave a known reader the position after 0.1 s and an unknown one after 41 s, and an edit of 5 KB reached another team after 2.6 s. With the posts, one run gave 0.1, 7 and 3 s.
 
 **Cost.** One short message for each move of a marker that is not for all hands. The sixth release stores it and keeps the old position. The frozen layout gains the line of this kind.
 

@@ -12,6 +12,7 @@ Independent tests of the mission log and of upgrades found these, and the random
 | An assignee had another position than the posts | A closure that also named a private mayday joined a closed mayday to an open one | `fold.separateClosed` |
 | The posts showed one assignee for two separately assigned maydays, and rescuers two (seed 59001410) | A closed private mayday joined them, because its closure had named one | `fold.separatesAssignments` ignores closed maydays; `TestClosedPrivateMaydayJoinsNoTwoAssignments` |
 | A rescuer stored two findings where the fold gave one (seed 59001753) | It had two extensions of an action that it lacked, and no link led from one to the other | The replica lists the extensions of each action; `TestExtensionsJoinTheirSightings…` |
+| The same with maydays whose assignees alternate, in one of 860 runs of another test | The fold looked only for one boundary between two assignments | `fold.separateAssignees`; `TestInterleavedMaydaysKeepTheirTwoAssignees` |
 | A post that was replaced during an upgrade reopened incidents | Only a post could attest an imported action | A rescuer attests a revoked post's actions on its own roots, as an extension if they name others too |
 | A rescuer's attestation could release the assignee of a finding that another rescuer had reported too. A test of the fix above found this in process | A change of the assignee also applies to the other roots of the assignment | `fold.findOverrulingAction` skips what a rescuer has attested. A bound on the clock failed, because a rescuer with format 4 can have a newer post's action |
 | A rescuer could forge an assignment or an answer on its own incident in any mission with a revoked post. The same test found this | `replica.getTrust` accepted a whole action | It accepts only an extension without a body and an assignee, and a verdict only in a closure: a forged `not_person` refuted another rescuer's merged sighting. The fold ignores one whose action it has, which would else apply a genuine assignment to a further root |

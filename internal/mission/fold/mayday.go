@@ -120,7 +120,7 @@ func (f *folder) foldMaydays(topic []*event.Record) (incidents []*Incident) {
 		maydays = f.moveClosedFirst(maydays)
 		for index := range maydays {
 			if index == len(maydays)-1 || f.endsIncident(maydays[index], maydays[index+1:]) || f.separatesAssignments(maydays[start:index+1], maydays[index+1:]) {
-				for _, part := range f.separateClosed(maydays[start : index+1]) {
+				for _, part := range f.separateAssignees(f.separateClosed(maydays[start : index+1])) {
 					record := f.foldEmergency(part, key.cancellation, key.personID)
 					if record.IsOpen() && hasUnorderedCancellation(getLast(part), cancellations, topic) {
 						record.Warnings = []string{UnorderedCancellationWarning}
@@ -158,6 +158,36 @@ func (f *folder) separateClosed(maydays []*event.Record) [][]*event.Record {
 		}
 	}
 	return parts
+}
+
+// separateAssignees splits each of parts in which the maydays of different assignees alternate, as after a lost disk, unless
+// an action joins them. separatesAssignments finds only a boundary. A mayday without an action goes with the next one that has one.
+func (f *folder) separateAssignees(parts [][]*event.Record) (separated [][]*event.Record) {
+	for _, maydays := range parts {
+		var byAssignee ordered.Map[string, []*event.Record]
+		var address string
+		var waiting []*event.Record
+		isJoined := false
+		for _, mayday := range maydays {
+			waiting = append(waiting, mayday)
+			if winner := f.getWinner(mayday.ID); winner != nil {
+				address, isJoined = winner.AssigneeAddress, isJoined || !isAssignment(winner)
+				byAssignee.Set(address, append(byAssignee.Get(address), waiting...))
+				waiting = nil
+			}
+		}
+		byAssignee.Set(address, append(byAssignee.Get(address), waiting...))
+		var groups [][]*event.Record
+		for _, group := range byAssignee.All() {
+			isJoined = isJoined || slices.ContainsFunc(groups, func(other []*event.Record) bool { return f.namesAcross(group, other) || f.namesAcross(other, group) })
+			groups = append(groups, group)
+		}
+		if isJoined {
+			groups = [][]*event.Record{maydays}
+		}
+		separated = append(separated, groups...)
+	}
+	return separated
 }
 
 // hasUnorderedCancellation reports whether one of cancellations ends no mayday of topic, and is from another run of the

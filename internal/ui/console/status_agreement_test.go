@@ -345,31 +345,48 @@ func TestStandbyPostWaitsWhileTheActingPostExtendsItsActions(t *testing.T) {
 	})
 }
 
-func TestClosedPrivateMaydayJoinsNoTwoAssignments(t *testing.T) {
+// maydayAction is an action on the maydays with indexes.
+type maydayAction struct {
+	clock    uint64
+	status   client.ResponseStatus
+	assignee string
+	indexes  []int
+}
+
+// listOpenAssignees folds, as a post, one mayday of h1 for each of scopes, each after a lost disk, and actions.
+func listOpenAssignees(scopes []event.Scope, actions ...maydayAction) (assignees []string) {
 	var records []*event.Record
-	addEvent := func(senderIndex int, e event.Event) message.ID {
-		e.ID = message.ID{Sender: mesh.Peer{ID: mesh.HandheldID(senderIndex), Incarnation: mesh.Incarnation(len(records))}, Sequence: 1} // each follows a lost disk
+	addEvent := func(senderIndex int, e event.Event) {
+		e.ID = message.ID{Sender: mesh.Peer{ID: mesh.HandheldID(senderIndex), Incarnation: mesh.Incarnation(len(records))}, Sequence: 1}
 		records = append(records, &event.Record{Event: e, Body: []byte("{}")})
-		return e.ID
 	}
-	addAction := func(clock uint64, status client.ResponseStatus, assignee string, names ...message.ID) {
-		addEvent(0, event.Event{Kind: event.KindAction, Traits: event.Status, Clock: clock, Names: names, Decision: event.Decision{Status: status, Assignee: assignee, AssigneeAddress: assignee}})
+	for index, scope := range scopes {
+		addEvent(1, event.Event{Kind: event.KindMayday, Clock: uint64(index), Scopes: []event.Scope{scope}})
 	}
-	var ids []message.ID
-	for index, scope := range []event.Scope{event.All, event.All, event.Posts} {
-		ids = append(ids, addEvent(1, event.Event{Kind: event.KindMayday, Clock: uint64(index), Scopes: []event.Scope{scope}}))
+	for _, action := range actions {
+		e := event.Event{Kind: event.KindAction, Traits: event.Status, Clock: action.clock, Decision: event.Decision{Status: action.status, Assignee: action.assignee, AssigneeAddress: action.assignee}}
+		for _, index := range action.indexes {
+			e.Names = append(e.Names, records[index].ID)
+		}
+		addEvent(0, e)
 	}
-	addAction(1, client.ResponseClosed, "", ids[0], ids[2])
-	addAction(1, client.ResponseClosed, "", ids[1])
-	addAction(2, client.ResponseAssigned, "h2", ids[0])
-	addAction(2, client.ResponseAssigned, "h3", ids[1])
-	var assignees []string
 	for _, record := range fold.Fold(fold.NewViewpoint(newRoster(), mesh.HandheldID(0)), records) {
 		if record.IsOpen() {
 			assignees = append(assignees, record.Assignee)
 		}
 	}
-	require.ElementsMatch(t, []string{"h2", "h3"}, assignees)
+	return assignees
+}
+
+func TestClosedPrivateMaydayJoinsNoTwoAssignments(t *testing.T) {
+	require.ElementsMatch(t, []string{"h2", "h3"}, listOpenAssignees([]event.Scope{event.All, event.All, event.Posts},
+		maydayAction{1, client.ResponseClosed, "", []int{0, 2}}, maydayAction{1, client.ResponseClosed, "", []int{1}},
+		maydayAction{2, client.ResponseAssigned, "h2", []int{0}}, maydayAction{2, client.ResponseAssigned, "h3", []int{1}}))
+}
+
+func TestInterleavedMaydaysKeepTheirTwoAssignees(t *testing.T) {
+	require.ElementsMatch(t, []string{"h2", "h3"}, listOpenAssignees([]event.Scope{event.All, event.Posts, event.All, event.All},
+		maydayAction{1, client.ResponseAssigned, "h2", []int{0, 2}}, maydayAction{2, client.ResponseAssigned, "h3", []int{1}}))
 }
 
 func TestExtensionsJoinTheirSightingsOnAHandheldThatLacksTheAction(t *testing.T) {
