@@ -39,6 +39,7 @@ func TestInstallationLetsTheServiceWriteToItsDataDirectory(t *testing.T) {
 		"{data_directory: '/srv/node', store_mb: 9000}":       "/srv/node",
 		"# data_directory: /mnt/old\ndata_directory: state\n": "/etc/swarmnet/state",
 		"data_directory :\t/mnt/ssd\t\n":                      "/mnt/ssd",
+		"data_directory: /mnt/c,d\n":                          "/mnt/c,d",
 		"store_mb: 9000":                                      "/etc/swarmnet/data",
 	} {
 		directory := createInstallationFiles(t, map[string]string{"export/addresses.ip": "", "export/drone.yaml": config, "card/etc/swarmnet/addresses.ip": ""})
@@ -57,12 +58,18 @@ func TestInstallationLetsTheServiceWriteToItsDataDirectory(t *testing.T) {
 	}
 }
 
-func TestInstallationRefusesADataDirectoryThatTheServiceCannotSee(t *testing.T) {
-	directory := createInstallationFiles(t, map[string]string{"export/addresses.ip": "", "export/drone.yaml": "data_directory: /home/pi/data"})
-	output, err := runInstaller(directory)
-	require.Error(t, err)
-	require.Contains(t, string(output), "cannot use the data_directory /home/pi/data")
-	require.NoDirExists(t, filepath.Join(directory, "card/etc/swarmnet"))
+func TestInstallationRefusesADataDirectoryThatItCannotPrepare(t *testing.T) {
+	for config, expected := range map[string]string{
+		"data_directory: /home/pi/data":    "cannot use the data_directory /home/pi/data",
+		"data_directory:\n  /mnt/ssd\n":    "on the line of the key",
+		"data_directory: >-\n  /mnt/ssd\n": "on the line of the key",
+	} {
+		directory := createInstallationFiles(t, map[string]string{"export/addresses.ip": "", "export/drone.yaml": config})
+		output, err := runInstaller(directory)
+		require.Error(t, err)
+		require.Contains(t, string(output), expected)
+		require.NoDirExists(t, filepath.Join(directory, "card/etc/swarmnet"))
+	}
 }
 
 func TestInstallationKeepsRelativePathsHidesPasswordsAndRemovesTheOldAddress(t *testing.T) {
