@@ -27,6 +27,9 @@ The safe choice is to run it: an image that is never scanned can hide a person, 
 the distant third holder had got the receipt, kept no tombstone, and then denied the job. Custody told the job's protocol of a removal only if it knew the copy. It now passes that receipt too, which costs the third holder one lazy write.
 400 seeds pass with that.
 
+**So was another part.** In random trial 2101559, the drone with the tombstone was in range, but gave no answer just after a stalled read, and the handheld refused the job after 0.8 s on the denial of the one drone that its image named.
+A refusal now waits up to 1.5 s for every drone in range, which costs nothing when they answer. A longer wait would break P4. `TestRefusalAfterARestartWaitsForEveryDroneInRange` shows it.
+
 ## Open
 
 - A pause of over 10 s, or one before appended data that the file does not announce (`TestKnownIssuePhotoWithLateTrailerHasAnotherDigest`). No wait is long enough, and each delays a survivor's report, so a second finding is the safer fault.

@@ -19,6 +19,9 @@ const (
 	// minRecoveryRounds let a tombstone overtake the answer of a drone that has missed its receipt. They leave
 	// 1.2 s of the 2 s of promise P4 to the start of the process and the outcome's sync.
 	minRecoveryRounds = 8
+	// maxNeighborRounds is how long a refusal waits for a drone in range that gives no answer, as while it cannot read its tombstones.
+	// They include the fourth flood, and still fit the 2 s.
+	maxNeighborRounds = 15
 	// unsentSyncAllowance is SyncAllowance for the refusal of a job that never left the handheld. The start has had the rest.
 	unsentSyncAllowance = 40 * time.Millisecond
 	// searchRounds follow a handheld's search for a drone before any decision, because a tombstone in reach must arrive
@@ -63,6 +66,10 @@ type recovery struct {
 	// Each further start would refuse a job that was never sent in the same way, so clients need not wait for that sync.
 	showRefusalAt  time.Duration // zero for any other job
 	isRefusalShown bool
+}
+
+func (r *recovery) awaitsAnswer(drone mesh.Peer) bool {
+	return !slices.Contains(r.answeredDrones, drone.ID) && !slices.Contains(r.denyingDrones, drone.ID)
 }
 
 // showUnsyncedRefusal applies showRefusalAt.
@@ -160,6 +167,9 @@ func (r *Requester) tryEndRecovery(job *openJob, now time.Duration) bool {
 		}
 		r.endAsUnknown(job, "the handheld's disk is from a backup, and no drone in reach has sent the job's outcome")
 	case job.MayHaveBeenRefused() && (isHeld || isOnNoDrone):
+		if rounds.count < maxNeighborRounds && slices.ContainsFunc(rounds.queriedPeers, job.awaitsAnswer) {
+			return false
+		}
 		r.writeOutcome(job, newOutcome(Refused, ReasonRestarted), job.isLate(now))
 		if len(job.involvedDrones) == 0 {
 			job.showRefusalAt = now + unsentSyncAllowance

@@ -253,3 +253,21 @@ func TestUnsentJobRunsWithoutAbsentDronesAndKeepsItsOutputAfterARollback(t *test
 		s.requireSuccess(id)
 	}
 }
+
+// The drones with the tombstone are silent for a while, as after a stalled read, and the disk names none of them.
+func TestRefusalAfterARestartWaitsForEveryDroneInRange(t *testing.T) {
+	for _, silence := range []time.Duration{time.Second, time.Hour} {
+		s := newTestSwarm(t, 2)
+		s.Isolate(mesh.HandheldID(0))
+		id := s.submitJob(newRequest())
+		s.Run(100 * time.Millisecond)
+		disk := s.handheld.Disk.Clone()
+		s.ConnectAll()
+		s.requireSuccess(id)
+		s.requireEmptyStores()
+		answerAt := s.Now() + silence
+		s.Filter = func(d harness.Datagram) bool { return !isJobMessage(d, typeTombstone) || s.Now() >= answerAt }
+		s.rollBack(disk)
+		require.Equal(t, silence == time.Second, s.waitForState(id, 1700*time.Millisecond, State.IsFinal).State == Succeeded, silence)
+	}
+}
