@@ -53,6 +53,7 @@ The tests are in `small-screens.test.js` and `labels.test.js`.
 | **Show on the map** opened "You" if the viewer stood at the finding | The chosen incident's card comes first |
 | The console's notice of a withdrawal had only a title | Both pages name the sender, the image and the position |
 | A damaged photo was a black box | It says so, and can be saved |
+| The cells of a finished sector read "Not assigned" | They show the tasks that were done before the split, as in the shift report |
 | "Not scanned" stood beside "scanned locally" | Only a scanned image says that |
 | "The incident has changed" preceded "already has it" | That refusal has only its own text. Its code stays `incident_changed` |
 | Errors said "entropy-coded data" and "callsign has 0 bytes" | They say that the image is damaged, and that the callsign is empty |

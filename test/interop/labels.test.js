@@ -129,3 +129,16 @@ test("names the phones that are not connected among the console's alerts", async
   for (const text of ["1 phone is not connected", "Anna (h16)"]) await expectText(post.locator("#findings"), text);
   await post.unrouteAll({ behavior: "ignoreErrors" });
 });
+
+test("shows the cells of a finished sector as done", async () => {
+  const outline = [[0, 0], [0.004, 0], [0.004, 0.002], [0, 0.002]].map(([x, y]) => [29.5 + x, -1.5 + y]);
+  for (const name of ["North", "South"]) {
+    const { ids: [id] } = await swarm.request("/v1/console/sectors", { name, outline });
+    const task = await swarm.request("/v1/console/tasks", { incident: id, assignee: "h19" });
+    for (const state of name === "North" ? ["done", "released"] : ["released"]) await swarm.request(`/v1/console/tasks/${task.id}`, { state });
+    await swarm.request("/v1/console/sector-grids", { sector: id, cell_m: 250 });
+  }
+  const rows = (await openConsole(swarm)).locator("#sectors tr");
+  await expectText(rows.filter({ hasText: "North-B1" }), "Done");
+  await expectText(rows.filter({ hasText: "South-B1" }), "Not assigned");
+});

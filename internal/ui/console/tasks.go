@@ -26,6 +26,7 @@ func (c *Console) listTasks(request *http.Request) (map[string]any, error) {
 	if err != nil {
 		return nil, err
 	}
+	inherited := findInheritedTasks(tasks, sectors)
 	for _, task := range tasks {
 		if task.Marker != nil {
 			task.Marker = &client.Marker{UID: task.Marker.UID, Deleted: task.Marker.Deleted, Position: task.Marker.Position}
@@ -35,7 +36,26 @@ func (c *Console) listTasks(request *http.Request) (map[string]any, error) {
 	for _, record := range sectors {
 		shares[record.ID] = c.config.Incidents.MeasureSector(record)
 	}
-	return map[string]any{"tasks": tasks, "shares": shares}, nil
+	return map[string]any{"tasks": tasks, "shares": shares, "inherited": inherited}, nil
+}
+
+// findInheritedTasks returns, by the ID of each of sectors that is a cell, the IDs of the tasks that were done before its split.
+func findInheritedTasks(tasks []*fold.Task, sectors []*fold.Incident) map[string][]string {
+	inherited, markers := map[string][]string{}, map[string]*client.Marker{}
+	for _, record := range sectors {
+		markers[record.ID] = record.GetMarker()
+	}
+	for _, task := range tasks {
+		if task.Marker == nil || task.State != fold.TaskDone || task.IsOutdated || markers[task.IncidentID] != nil {
+			continue
+		}
+		for id, marker := range markers {
+			if sector.IsCellOf(*marker, *task.Marker) {
+				inherited[id] = append(inherited[id], task.ID)
+			}
+		}
+	}
+	return inherited
 }
 
 func (c *Console) assignTask(request *http.Request) (*fold.Task, error) {

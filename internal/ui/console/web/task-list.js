@@ -13,6 +13,8 @@ export const work = {
   tasks: null,
   /** @type {Record<string, Share | undefined>} by the sector's ID */
   shares: {},
+  /** @type {Record<string, string[] | undefined>} the IDs of the tasks that were done before a sector was split, by the ID of each of its cells */
+  inherited: {},
 };
 
 export const taskPoller = createIncidentPoller(() => "/v1/console/tasks", (loaded) => void Object.assign(work, loaded), requestInTurn);
@@ -21,13 +23,17 @@ const groupTasks = memoize(() => [work.tasks], () => {
   /** @type {Map<string, Task[]>} */
   const groups = new Map();
   for (const task of work.tasks ?? []) groups.get(task.incident_id)?.push(task) ?? groups.set(task.incident_id, [task]);
-  return groups;
+  const byID = new Map(work.tasks?.map((task) => [task.id, task]));
+  return { groups, byID };
 });
 
 /** @param {{id: string}} incident */
-export const listTasksOf = ({ id }) => groupTasks().get(id) ?? [];
-/** Returns the tasks that still say something about the incident: the open and the done ones. @param {{id: string}} incident */
-export const listCountedTasks = (incident) => listTasksOf(incident).filter((task) => isTaskOpen(task) || task.state === "done");
+export const listTasksOf = ({ id }) => groupTasks().groups.get(id) ?? [];
+/** Returns the tasks that still say something about the incident: the open and the done ones, also of the sector that it is a cell of. @param {{id: string}} incident */
+export const listCountedTasks = (incident) => [
+  ...listTasksOf(incident).filter((task) => isTaskOpen(task) || task.state === "done"),
+  ...(work.inherited[incident.id] ?? []).flatMap((id) => groupTasks().byID.get(id) ?? []),
+];
 /** A team's address is also its name. The roster lacks a revoked rescuer. @param {Task} task */
 export const formatAssignee = ({ assignee, assignee_address: address }) => (getTitle(address) === address ? assignee : getTitle(address));
 /** @param {Task} task */
