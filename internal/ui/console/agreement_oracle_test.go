@@ -116,6 +116,8 @@ func (o *oracle) checkMovedMarkers() {
 				if edit.Kind == event.KindMarker && edit.Key == moved.Key {
 					isServed = isServed || o.held[moved.GetAuthor()][edit.ID] != nil && !edit.Has(event.End) && o.isAnyMember(p.self, o.addresses[edit.ID], false) && o.isAnyMember(moved.GetAuthor(), o.addresses[edit.ID], false)
 					isLatest = isLatest && (edit.ID == moved.ID || edit.Clock < moved.Clock)
+				} else if edit.Kind == event.KindMove && edit.Key == moved.Key && edit.Clock == moved.Clock { // a concurrent edit's move may win the tie
+					isLatest = isLatest && o.operationIndexes[edit.ID] == o.operationIndexes[moved.ID]
 				}
 			}
 			for _, record := range listAllIncidents(p, "") {
