@@ -594,6 +594,7 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [The detection of impaired frames harmed two ordinary cases](bugs/bug-video-regressions.md)
 - [A preemption at the start looked like a suspend](bugs/bug-false-suspend-at-start.md)
 - [Two tests failed now and then, and the product was right](bugs/bug-new-tests-that-raced.md)
+- [Five more tests failed now and then, two of them for faults of the product](flaky-tests.md)
 - [A carried mayday that preceded its group key was never shown](bugs/bug-parcel-before-its-key.md)
 - [A series of power losses failed a harmless job](bugs/bug-power-losses-use-up-tries.md)
 - [The start of a stream's password was printed](bugs/bug-stream-password-with-a-slash.md)

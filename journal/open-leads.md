@@ -81,4 +81,4 @@ An audit of 843f9177 found these.
 
 | Test | Seen | Tried |
 |---|---|---|
-| `tak.TestEachAlertOfALostDiskCanBeCancelled` | Once, at a load of 130: a handheld with a replaced disk did not list its four maydays within 30 s | Over 170 further runs passed. A first comparison that fails or is incomplete is repeated only with the next round, after up to 30 s |
+| `console.TestRandomHistoriesConverge` | In 1 of 708 histories, a rescuer showed two sightings apart that the fold merges | Nothing yet. [A seed does not repeat its history](flaky-tests.md#open) |
