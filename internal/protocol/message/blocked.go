@@ -14,6 +14,8 @@ const (
 	firstInquiryDelay, inquiryInterval = 10 * time.Second, 5 * time.Second
 	// From droneInquiryDelay on, when the sender has had time to answer, one flood in each inquiryInterval asks the drones.
 	droneInquiryDelay = firstInquiryDelay + inquiryInterval
+	// lostDiskInquiryDelay replaces it if a lost disk may have had the predecessor; see skipLostPredecessors.
+	lostDiskInquiryDelay = 2 * time.Second
 	// A handheld catches up with the all-hands log until catchUpTimeout after it has taken an entry of at least minCatchUpAge.
 	minCatchUpAge, catchUpTimeout = 10 * time.Second, 10 * time.Second
 )
@@ -81,12 +83,19 @@ func (r *receiver) countBlockedTime(arrivals []*arrival, elapsed time.Duration) 
 				r.inquireAtSender(current)
 			}
 			// All recipients would ask about the same entry of the log.
-			if current.blockedTime >= droneInquiryDelay && (!isInSameStream || !isFromLog) {
+			if current.blockedTime >= r.getDroneInquiryDelay(current) && (!isInSameStream || !isFromLog) {
 				queries = append(queries, summary{recipient: r.Self.ID, id: current.predecessor, isUrgent: current.isUrgent})
 			}
 		}
 	}
 	return queries
+}
+
+func (r *receiver) getDroneInquiryDelay(current *arrival) time.Duration {
+	if r.hasLostDisk() && !r.isYoungerThanRun(current.provenance) {
+		return lostDiskInquiryDelay
+	}
+	return droneInquiryDelay
 }
 
 // inquireAtDrones floods queries. A drone that has one of those messages for this handheld answers with verdictHeld, unless it runs

@@ -57,7 +57,7 @@ func (r *receiver) appendLocalRepeat(mayday *arrival) {
 	if !repeat.IsRepeat { // the body of the sender's repeat already names the original
 		repeat.Body = r.buildRepeatBody(Status{ID: mayday.id, Request: Request{Content: repeat.Content}, SentAt: repeat.SentAt})
 	}
-	repeat.ID, repeat.IsRepeat = getLocalRepeatID(mayday.id), true
+	repeat.ID, repeat.IsRepeat, repeat.MayBeRepeat = getLocalRepeatID(mayday.id), true, r.mayBeRepeat(mayday)
 	if r.inbox.hasEqualRepeat(&repeat) {
 		r.inbox.callWhenDurable(func() { mayday.hasRepeat = true })
 	} else if isSmall || r.inbox.reserveSpace(mayday.sizeBytes, true) {

@@ -295,6 +295,7 @@ func (e *Endpoint) handleDatagram(origin mesh.Peer, payload []byte) {
 	case kindReply:
 		replies := readSummaries(reader)
 		e.receiver.handleInquiryAnswers(origin.ID, replies)
+		e.receiver.skipLostPredecessors(origin.ID, replies)
 		replies = e.sender.dispatcher.handleReply(origin.ID, replies)
 		e.sender.answerInquiries(origin.ID, replies)
 		e.receiver.handleMarks(origin.ID, replies)

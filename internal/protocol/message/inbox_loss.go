@@ -43,6 +43,24 @@ func (r *receiver) saveDiskLoss() {
 	}
 }
 
+// skipLostPredecessors ends the wait for each predecessor that the inbox lacks, although a mark in replies from the drone origin has it.
+// A holder omits such a predecessor by itself, but the all-hands log does not know the marks of direct messages.
+func (r *receiver) skipLostPredecessors(origin mesh.NodeID, replies []summary) {
+	for _, mark := range replies {
+		if !origin.IsDrone() || mark.verdict != verdictDelivered || mark.recipient != r.Self.ID {
+			continue
+		}
+		for sender, arrivals := range r.arrivals.bySender.All() {
+			for index := 0; sender.ID == mark.id.Sender.ID && index < len(arrivals); index++ {
+				if awaited := arrivals[index].predecessor; awaited.Sender == mark.id.Sender && mark.getSpan().contains(awaited.Sequence) &&
+					!r.inbox.contains(awaited) && r.arrivals.findArrival(awaited) == nil {
+					r.hasLostEntries, arrivals[index].predecessor = true, ID{}
+				}
+			}
+		}
+	}
+}
+
 // isKnownRepeat reports whether a mark has shown that a lost disk had current.
 func (r *receiver) isKnownRepeat(current *arrival) bool {
 	return r.lostSpans[current.id.Sender].contains(current.id.Sequence)

@@ -52,6 +52,20 @@ func TestRepeatWhoseReceiptWasLostWithTheDiskIsLabelled(t *testing.T) {
 	}
 }
 
+// The mayday's predecessor is behind a partition, so the recipient adds a repeat to each of its disks.
+func TestLocalRepeatOfAMaydayAfterALostDiskIsLabelled(t *testing.T) {
+	s, _, mayday := storeMaydayBehindAPartition(t, 1)
+	s.handhelds[0].Crash()
+	s.Connect(mesh.HandheldID(1), mesh.DroneID(3))
+	for _, isDiskLost := range []bool{false, true} {
+		if isDiskLost {
+			s.restartHandheld(1, virtual.NewDisk())
+		}
+		s.waitUntil("the recipient has the repeat", func() bool { return len(s.readBodies(1)) > 0 })
+		require.Equal(t, [][]any{{"repeat of " + mayday.String(), Flag(""), isDiskLost, false}}, s.describeEntries())
+	}
+}
+
 // The lost disk has listed a later message. No node remembers that, but the holders of the earlier one have seen the lost disk's run.
 func TestMessageThatOnlyALostDiskHasPassedIsLabelled(t *testing.T) {
 	s := newSwarm(t, 1, 4, 2)
@@ -158,4 +172,26 @@ func TestKnownIssueRepeatAfterAnImageOfTheSameRunHasNoLabel(t *testing.T) {
 	s.Filter = nil
 	s.waitUntilIdle()
 	require.Equal(t, [][]any{{"first", Flag(""), true, false}}, s.describeEntries())
+}
+
+// The entry of the log names the direct message, about which the log knows nothing. Only the marks of its two drones show its delivery.
+func TestMessageToAllHandsSkipsADirectPredecessorThatALostDiskHad(t *testing.T) {
+	s := newSwarm(t, 1, 2, 2)
+	s.waitForRun(1)
+	s.Isolate(mesh.HandheldID(1))
+	direct := s.waitForState(s.sendText(0, "direct", 1), Stored).ID
+	s.Isolate(mesh.HandheldID(0))
+	s.Connect(mesh.HandheldID(1), mesh.DroneID(0))
+	s.waitUntil("the recipient has it", func() bool { return len(s.readBodies(1)) > 0 })
+	s.Run(time.Second)
+	s.handhelds[1].Crash()
+	notice := s.sendText(0, "notice")
+	s.Run(time.Second)
+	s.ConnectAll()
+	s.waitForState(notice, Stored)
+	s.waitForState(direct, Delivered)
+	s.restartHandheld(1, virtual.NewDisk())
+	s.sendText(0, "order", 1)
+	s.Run(firstInquiryDelay)
+	require.Equal(t, []string{"notice", "order"}, s.readBodies(1))
 }

@@ -82,7 +82,7 @@ func (t *trial) checkRestorations() {
 		for _, delivery := range t.Index.Deliveries {
 			isRepeat := delivery.Previous != nil && delivery.Previous.Time < restoredAt && !delivery.WasEarly
 			if isRepeat && delivery.Recipient == restored.node && timeline.GetDiskGeneration(restored.node, delivery.Time) == generation &&
-				!delivery.MayBeRepeat && delivery.Flag != string(message.FlagMaybeRepeat) && !t.hasSkewedClock(delivery.Sender, restored.node) {
+				!delivery.MayBeRepeat && delivery.Flag != string(message.FlagMaybeRepeat) && !t.hasSkewedClock(delivery.Time, delivery.Sender, restored.node) {
 				t.addError("%s reached %s again without a label after the restore at %v", delivery.Message.ID, restored.node, restored.at)
 			}
 		}
@@ -103,9 +103,10 @@ func (t *trial) checkRestorations() {
 	}
 }
 
-// hasSkewedClock reports whether the time of day of one of handhelds has been wrong. The label of a repeat may depend on it; see docs/messages.md.
-func (t *trial) hasSkewedClock(handhelds ...mesh.NodeID) bool {
+// hasSkewedClock reports whether the time of day of one of handhelds has been wrong before the time end. The label of a repeat may depend on it; see docs/messages.md.
+func (t *trial) hasSkewedClock(end history.Micros, handhelds ...mesh.NodeID) bool {
 	return slices.ContainsFunc(t.Index.Faults, func(fault history.Event) bool {
-		return fault.FaultKind == string(scenario.EventClockSkew) && slices.ContainsFunc(fault.Handhelds, func(id mesh.NodeID) bool { return slices.Contains(handhelds, id) })
+		return fault.FaultKind == string(scenario.EventClockSkew) && fault.Time < end &&
+			slices.ContainsFunc(fault.Handhelds, func(id mesh.NodeID) bool { return slices.Contains(handhelds, id) })
 	})
 }

@@ -175,6 +175,9 @@ func formatDelivery(delivery client.Delivery) string {
 	if delivery.IsRepeat {
 		heading += " [REPEAT]"
 	}
+	if delivery.IsSuperseded {
+		heading += " [superseded by a later mayday or cancellation]"
+	}
 	if delivery.Flag != "" {
 		heading += " [" + delivery.Flag.GetLabel() + "]"
 	}

@@ -22,3 +22,10 @@ func TestDeliveryShowsItsFlagAndTheTimeAtWhichItWasSent(t *testing.T) {
 	delivery.ReceivedAt, delivery.Flag = sentAt.Add(-time.Hour), "" // the sender's clock is ahead
 	require.Equal(t, "Mar  4 09:00:00 Ana: go\n", formatDelivery(delivery))
 }
+
+func TestSupersededRepeatOfAMaydayIsLabelled(t *testing.T) {
+	repeat := client.Delivery{Content: client.Content{ContentType: client.ContentTypeMayday, Data: []byte(`{"text":"trapped"}`)}, IsRepeat: true}
+	require.Contains(t, formatDelivery(repeat), "[REPEAT]: MAYDAY")
+	repeat.IsSuperseded = true
+	require.Contains(t, formatDelivery(repeat), "[REPEAT] [superseded by a later mayday or cancellation]: MAYDAY")
+}
