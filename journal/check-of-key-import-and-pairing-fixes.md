@@ -37,7 +37,7 @@ The finders' scripts for the frozen stream and the label of a resent report pass
 
 ## Open leads
 
-- Dropped frames are not detected if the stream sets `gaps_in_frame_num_allowed_flag`, as five of those samples do. Nor are they in MPEG-4 Part 2, which `scan` confirmed.
+- Dropped frames are not detected if the stream sets `gaps_in_frame_num_allowed_flag`, as five of those samples do.
 - `swarmnet-install` refuses a `data_directory` on the next line, or a quoted one with ` #`.
 - With `DESTDIR`, it creates `/mnt/disk/swarmnet` on the card, where the later mount of that disk hides it. The service would then not start. This was only read.
 - The GeoJSON export of a sector with a hole is one ring that touches itself, which a GIS may call invalid.

@@ -39,11 +39,8 @@ Unless a line says otherwise, these come from reading the code of 843f9177, and 
 
 **From an independent test of the clients and connectors**
 
-- A stream whose frames are all blank (seen once) or in visible light shows no fault. It marks no ground. A fault must spare a drone on the ground, whose frames may be blank too.
 - A camera's images that an exclusion has put in doubt stay `not_scanned`, without a fault (16 of 80 in one run). The auditor does not revisit a final job, and a new one needs the image's pose.
-- A survey's last line that ends within 30 m of the take-off counts as the return leg, so its images wait until the drone takes work again.
 - Damaged frames gave a second finding for one person, in two single runs.
-- A read error in a subtitle track is ignored, and a camera then records the video as done without positions.
 - `submit` names a live stream's gaps only at its end, and an urgent video waits for a decoder in the order of arrival.
 - Not run: mediamtx and `rtsps`, the packages for ATAK and WinTAK, mission downloads, the API's connection limits, `withdraw` beside a running `submit`, and a camera's `jobs?state=`.
 

@@ -108,16 +108,25 @@ func (d Detector) visitFrames(ctx context.Context, file *thermal.File, skippedFr
 	return image, nil
 }
 
-func (d Detector) prepareFrame(frame *thermal.Frame, info *frameInfo) *thermal.Frame {
+// GetSkipReason returns the verdict and the warning of a frame that no detector scans, and zero values for any other.
+func GetSkipReason(frame *thermal.Frame) (verdict Verdict, warning string) {
 	switch {
 	case frame.IsBlank():
-		info.Skipped, info.MissWarnings = VerdictBlank, []string{"blank image: it has no contrast"}
+		return VerdictBlank, "blank image: it has no contrast"
 	case frame.Class == modality.Document:
-		info.Skipped, info.MissWarnings = VerdictNotThermal, []string{"not a thermal image: it looks like a document or a screenshot"}
+		return VerdictNotThermal, "not a thermal image: it looks like a document or a screenshot"
 	case frame.Class == modality.TestPattern:
-		info.Skipped, info.MissWarnings = VerdictNotThermal, []string{"not a thermal image: it looks like a color test pattern; check the camera and its video link"}
+		return VerdictNotThermal, "not a thermal image: it looks like a color test pattern; check the camera and its video link"
 	case !frame.Class.IsThermal():
-		info.Skipped, info.MissWarnings = VerdictNotThermal, []string{"not a thermal image: it looks like a visible-light photo; send the thermal camera's file"}
+		return VerdictNotThermal, "not a thermal image: it looks like a visible-light photo; send the thermal camera's file"
+	}
+	return "", ""
+}
+
+func (d Detector) prepareFrame(frame *thermal.Frame, info *frameInfo) *thermal.Frame {
+	switch verdict, warning := GetSkipReason(frame); {
+	case verdict != "":
+		info.Skipped, info.MissWarnings = verdict, []string{warning}
 	case frame.Class == modality.FalseColor:
 		info.MissWarnings = []string{"false-color palette: its colors give only approximate intensities, so people may be missed; set the camera to white-hot or send the raw file"}
 	case frame.Class != modality.Thermal:

@@ -14,6 +14,7 @@ const (
 	reasonTruncated   = "the rest of the file is missing or unreadable"
 	reasonRescaled    = "the size or format of the frames has changed"
 	reasonFrozen      = "the picture is frozen while the camera moves"
+	reasonSubtitles   = "the subtitle track cannot be read, so positions may be missing"
 	reasonClipped     = "a part of the image is much hotter or colder than the rest, so people may be missed"
 )
 

@@ -82,6 +82,8 @@ type packetReader struct {
 	// packetsAfterLoss is that of a frameNumberChecker. packetCount counts the frames so far.
 	packetsAfterLoss map[int]bool
 	packetCount      int
+	// decodeTimes has the decoding timestamps of an MPEG-4 Part 2 track.
+	decodeTimes streamIntegrity
 }
 
 // inspectClip reads the whole file for evidence that ffmpeg's decoder does not give: lost packets, zeroed sectors, a
@@ -307,6 +309,10 @@ func (r *packetReader) addPacket(line string) {
 		decodeOffset := convertSeconds(parseNumber(values["dts_time"]) - r.probed.Format.StartS)
 		if decodeOffset < r.decodeOffset && r.decodeOffset > 0 {
 			r.joints = appendBounded(r.joints, r.decodeOffset)
+		}
+		// MPEG-4 Part 2 numbers no frames, so a pause before the encoder looks like a loss after it.
+		if r.track.Codec == "mpeg4" && r.decodeTimes.addTimestamp(decodeOffset) && !strings.HasPrefix(values["flags"], "K") {
+			r.damagedFrames = appendBounded(r.damagedFrames, min(offset, decodeOffset))
 		}
 		r.decodeOffset = decodeOffset
 	}

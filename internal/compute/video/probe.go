@@ -1,6 +1,7 @@
 package video
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -18,6 +19,9 @@ const maxSubtitleIndex = 8
 
 // deepFormatPattern matches the pixel formats that hold sensor counts: gray with more than 8 bits, and color with more than 10.
 var deepFormatPattern = regexp.MustCompile(`^(gray|ya)(9|1\d)|(p1[2-6]|48|64)[lb]e$`)
+
+// readErrorPattern matches ffmpeg's messages for a failed read, after which it exits as at the end of the file.
+var readErrorPattern = regexp.MustCompile(`Input/output error|Read error`)
 
 // clipInfo is what is known of a clip before it is decoded.
 type clipInfo struct {
@@ -135,14 +139,39 @@ func (info *clipInfo) loadTelemetry(ctx context.Context, path string, sidecar Si
 		if len(info.telemetry) > 0 {
 			break
 		}
-		// A damaged track must not prevent the scan. The report counts the frames that have no telemetry.
-		subtitles, trackErr := readOutput(ctx, "ffmpeg", path, "-map", fmt.Sprintf("0:%d", index), "-fs", fmt.Sprint(MaxSidecarBytes), "-f", "srt", "pipe:1")
-		if errors.Is(trackErr, ErrDecoderKilled) {
+		subtitles, isComplete, trackErr := readSubtitleTrack(ctx, path, index)
+		if trackErr != nil {
 			return trackErr
+		}
+		if !isComplete { // it must not prevent the scan, and a further reading may recover the positions
+			info.gaps = AddGap(info.gaps, newGap(0, info.duration, reasonSubtitles))
 		}
 		info.telemetry = parseSubtitles(subtitles)
 	}
 	return err
+}
+
+// readSubtitleTrack returns the SubRip text of the track with index, or the part of it that precedes a failure.
+func readSubtitleTrack(ctx context.Context, path string, index int) (subtitles []byte, isComplete bool, _ error) {
+	command, release, err := newCommand(ctx, "ffmpeg", path, "-map", fmt.Sprintf("0:%d", index), "-fs", fmt.Sprint(MaxSidecarBytes), "-f", "srt", "pipe:1")
+	if err != nil {
+		return nil, false, err
+	}
+	defer release()
+	var output bytes.Buffer
+	command.Stdout = &output
+	log, err := command.StderrPipe()
+	if err != nil {
+		return nil, false, err
+	}
+	if err := command.Start(); err != nil {
+		return nil, false, err
+	}
+	hasReadError := false
+	visitLines(log, func(line string) { hasReadError = hasReadError || readErrorPattern.MatchString(line) })
+	err = command.Wait()
+	reportProgress(ctx)
+	return output.Bytes(), err == nil && !hasReadError, cmp.Or(ctx.Err(), checkSignal(err))
 }
 
 // IsReadable reports whether ffprobe can open a clip. An MP4 file that is still being written has no index yet.

@@ -26,7 +26,13 @@ func TestHandOverStartsWithTheReturnLeg(t *testing.T) {
 			takeoff, makeItem(waypoint, 800, 0), makeItem(waypoint, 1600, 0), makeItem(common.MAV_CMD_NAV_LOITER_TIME, 1600, 0),
 			makeItem(waypoint, 1600, 0), makeItem(waypoint, 800, 0), makeItem(waypoint, 0, 0), returnItem,
 		}, 4},
-		"round trip":          {[]flight.Item{takeoff, makeItem(waypoint, 800, 0), makeItem(waypoint, 800, 800), makeItem(waypoint, 0, 0), returnItem}, 3},
+		"round trip": {[]flight.Item{takeoff, makeItem(waypoint, 800, 0), makeItem(waypoint, 800, 800), makeItem(waypoint, 0, 0), returnItem}, 3},
+		"survey that ends at home": {[]flight.Item{
+			takeoff, makeItem(waypoint, 20, 25), makeItem(waypoint, 800, 25), makeItem(waypoint, 800, 5), makeItem(waypoint, 400, 5), makeItem(waypoint, 20, 5), returnItem,
+		}, 6},
+		"survey with a return leg": {[]flight.Item{
+			takeoff, makeItem(waypoint, 800, 400), makeItem(waypoint, 200, 400), makeItem(waypoint, 200, 450), makeItem(waypoint, 800, 450), makeItem(waypoint, 10, 0), returnItem,
+		}, 5},
 		"ends away from home": {[]flight.Item{takeoff, makeItem(waypoint, 800, 0), makeItem(waypoint, 400, 0), returnItem}, 3},
 	} {
 		f := newFixture(testOrigin)

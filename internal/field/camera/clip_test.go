@@ -224,3 +224,20 @@ func TestCopyOfAVideoDoesNotTakeTheIgnoredSidecar(t *testing.T) {
 	require.ErrorIs(t, c.finishAttempts(), video.ErrForeignSidecar)
 	require.False(t, c.hasNextDayFrame())
 }
+
+func TestPositionsThatAReadErrorHidAreSubmittedLater(t *testing.T) {
+	clip := samplevideo.EncodeFlight(t, "person.jpg")
+	for _, command := range []string{"exit 1", "echo 'Input/output error' >&2; exit 0"} { // ffmpeg takes a read error for the end of the file
+		t.Run(command, func(t *testing.T) {
+			c := newVideoCamera(t)
+			samplevideo.FailNextDecoder(t, command)
+			c.writeFile("a.mp4", clip, flightStart)
+			require.ErrorContains(t, c.pollDirectory(clipSettleDelay), "subtitle track")
+			require.True(t, c.hasPersonFrame())
+			require.False(t, bytes.Contains(c.joinInputs(), []byte("Latitude")))
+			frameCount := len(c.requests)
+			require.NoError(t, c.finishAttempts())
+			require.GreaterOrEqual(t, bytes.Count(c.joinInputs(), []byte("GpsLatitude")), frameCount)
+		})
+	}
+}

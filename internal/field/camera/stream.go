@@ -1,6 +1,7 @@
 package camera
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,7 +29,7 @@ type Stream struct {
 	Submit func(context.Context, Image) error
 	Poses  *PoseHistory
 	Logger *slog.Logger
-	// SetFault gets the cause while frames wait, are late or were lost recently, and otherwise nil after each submitted frame. It must
+	// SetFault gets the cause while frames wait, are late, unusable or were lost recently, and otherwise nil after each submitted frame. It must
 	// be safe for concurrent use.
 	SetFault func(error)
 
@@ -36,6 +37,9 @@ type Stream struct {
 	lossReason string
 	lostAt     time.Time
 	maxDelay   time.Duration // of the latest frame
+	// usabilityErr is the latest result of usability, which belongs to submitFrame.
+	usability    usabilityCheck
+	usabilityErr error
 }
 
 func (s *Stream) recordLoss(reason string) {
@@ -49,10 +53,11 @@ func (s *Stream) recordLoss(reason string) {
 	s.reportFault(nil)
 }
 
-// reportFault passes err to SetFault, or else a recent loss or a long delay.
+// reportFault passes err to SetFault, or else unusable frames, a recent loss or a long delay.
 func (s *Stream) reportFault(err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	err = cmp.Or(err, s.usabilityErr)
 	if err == nil && s.lossReason != "" && time.Since(s.lostAt) < lossLifetime {
 		err = errors.New("frames of the stream were lost: " + s.lossReason)
 	}
@@ -81,8 +86,9 @@ func (s *Stream) findCamera(receivedAt time.Time) *thermal.Camera {
 }
 
 func (s *Stream) submitFrame(ctx context.Context, frame video.Frame) {
+	usabilityErr := s.usability.checkFrame(ctx, frame, s.findCamera(frame.ReceivedAt))
 	s.mutex.Lock()
-	s.maxDelay = frame.MaxDelay
+	s.maxDelay, s.usabilityErr = frame.MaxDelay, usabilityErr
 	s.mutex.Unlock()
 	receivedAt := frame.ReceivedAt.UTC()
 	image := Image{Name: receivedAt.Format("stream 2006-01-02 15:04:05.0 UTC"), File: frame.JPEG, WrittenAt: receivedAt, MaxEarlier: frame.MaxDelay, IsLagEstimated: !video.IsRTSP(s.URL)}
