@@ -149,6 +149,9 @@ func (c *Copy) GetHolderCount() int {
 	return 2
 }
 
+// MayBeAcknowledged reports whether the item may have been on two drones, as has a copy that arrives by a repair.
+func (c *Copy) MayBeAcknowledged() bool { return c.mayBeAcknowledged }
+
 // IsSuperseded reports whether c was removed because enough other drones hold the item.
 func (c *Copy) IsSuperseded() bool { return c.isSuperseded }
 

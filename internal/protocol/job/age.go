@@ -1,6 +1,7 @@
 package job
 
 import (
+	"slices"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
@@ -15,7 +16,7 @@ func (w *Worker) sendAges(incarnation mesh.Incarnation, ids []ID) {
 	message := wire.Buffer{typeAges}
 	for _, id := range ids {
 		if t := w.tasks.Get(id); t != nil && !t.isRecovered && id.Requester.Incarnation != incarnation {
-			message = id.appendTo(message).Duration(w.getNow() - t.createdAt)
+			message = id.appendTo(message).Duration(w.getNow() - t.createdAt).Bool(t.precedesAcceptance)
 		}
 	}
 	if len(message) > 1 {
@@ -25,9 +26,10 @@ func (w *Worker) sendAges(incarnation mesh.Incarnation, ids []ID) {
 
 // handleAges takes the list of sendAges, which begins with id.
 func (r *Requester) handleAges(drone mesh.NodeID, id ID, reader *wire.Reader) {
-	for age := reader.Duration(); reader.Err() == nil; id, age = readID(reader), reader.Duration() {
-		if job := r.open.Get(id); job != nil && job.isRecovered && !job.State.IsFinal() {
-			job.boundAge(drone, age, r.getNow())
+	for ; reader.Err() == nil; id = readID(reader) {
+		heldDuration, precedesAcceptance := reader.Duration(), reader.Bool()
+		if job := r.open.Get(id); reader.Err() == nil && job != nil && job.isRecovered && !job.State.IsFinal() {
+			job.boundAge(heldDuration, precedesAcceptance && slices.Contains(job.Drones[:], drone), r.getNow())
 		}
 		if !reader.More() {
 			return
@@ -35,12 +37,12 @@ func (r *Requester) handleAges(drone mesh.NodeID, id ID, reader *wire.Reader) {
 	}
 }
 
-// boundAge corrects submittedAt, unless it agrees with a drone that has had the job for heldDuration.
-func (job *openJob) boundAge(drone mesh.NodeID, heldDuration, now time.Duration) {
+// boundAge corrects submittedAt, unless it agrees with a drone that has had the job for heldDuration. Only a copy that
+// precedes the acceptance gives an upper bound: a repair or a further attempt can bring one to the same drone at any time.
+func (job *openJob) boundAge(heldDuration time.Duration, precedesAcceptance bool, now time.Duration) {
 	const maxTransitTime = time.Second // of the drone's answer
 	age := max(now-job.submittedAt, heldDuration)
-	// Only these two drones got the job before its acceptance.
-	if maxAge := job.Timing.Accepted + heldDuration; age > maxAge+maxTransitTime && (drone == job.Drones[0] || drone == job.Drones[1]) {
+	if maxAge := job.Timing.Accepted + heldDuration; precedesAcceptance && age > maxAge+maxTransitTime {
 		age = maxAge
 	}
 	job.submittedAt = now - age

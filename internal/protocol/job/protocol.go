@@ -38,7 +38,7 @@ const (
 	// On a shared channel, a holder that did not take the upload would have to look its requester up.
 	typeRelayedReport // holder to its partner, and that drone to the requester: the job ID, the holder and its report
 	// Earlier releases ignore it, and then go by their wall clock.
-	typeAges // drone, before its reports to a restarted requester: pairs of a job ID and the time for which it has had that job
+	typeAges // drone, before its reports to a restarted requester: for each job, its ID, the time for which it has had it, and task.precedesAcceptance
 )
 
 func (id ID) appendTo(buffer wire.Buffer) wire.Buffer {

@@ -48,6 +48,8 @@ type task struct {
 
 	silentPartners []mesh.NodeID // see replaceSilentPartner
 	hasResigned    bool          // see shouldResign
+	// precedesAcceptance is set only if the requester cannot have accepted the job before createdAt.
+	precedesAcceptance bool
 
 	lease
 	computation

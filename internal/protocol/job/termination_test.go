@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/testbed/simulator/virtual"
 )
 
 // runTerminationTrial applies faults that lose no disk to one accepted job. Only the loss of both drones and of the input may cost its result.
@@ -105,6 +106,31 @@ func TestClockStepAtARestartChangesNoLateFlag(t *testing.T) {
 				s.startHandheld(restarted)
 				require.Equal(t, downtime > deadline, s.requireSuccess(id).Late, "allow_late %v, skew %v, downtime %v", allowsLate, skew, downtime)
 			}
+		}
+	}
+}
+
+func TestDroneThatGotTheJobAgainDoesNotClearItsLateFlag(t *testing.T) {
+	for _, allowsLate := range []bool{false, true} {
+		for wipedIndex := range 2 {
+			s, request := newTestSwarm(t, 2), newRequest()
+			request.Deadline, request.AllowLate = 20*time.Second, allowsLate
+			id := s.submitJob(request)
+			s.waitUntilAccepted(id)
+			s.handheld.Crash()
+			s.Run(request.Deadline)
+			for index := range 2 {
+				drone := s.drones[mesh.DroneID(index)]
+				drone.Crash()
+				if index == wipedIndex {
+					drone.Disk = virtual.NewDisk()
+				}
+				s.startDrone(drone.Restart())
+				s.Run(6 * time.Second)
+			}
+			require.NotNil(t, s.drones[mesh.DroneID(wipedIndex)].worker.tasks.Get(id), "custody has not repaired the copy")
+			s.startHandheld(s.handheld.Restart())
+			require.True(t, s.requireSuccess(id).Late, "allow_late %v, wiped drone %d", allowsLate, wipedIndex)
 		}
 	}
 }

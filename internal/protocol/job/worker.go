@@ -169,6 +169,7 @@ func (w *Worker) getOrCreateTask(c *custody.Copy) *task {
 	t.retryAt = now
 	t.scheduleReport(now, idleReportDelay)
 	t.crashCounts, t.isRecovered = w.scheduler.crashes.takeCount(t.id), c.IsRecovered()
+	t.precedesAcceptance = h.token.attempt == 1 && !c.MayBeAcknowledged()
 	if t.crashCount > 0 {
 		t.retryAt = now + 2*crashRetryDelay // the links of a restarted drone are not up yet
 		t.scheduleReport(now, minQueryTimeout)
@@ -477,7 +478,9 @@ func (w *Worker) admitJob(started *start) {
 		if c, err := w.config.Custody.AddUpload(upload); err != nil {
 			plan.refusal = getCustodyRefusal(err)
 		} else if existing == nil {
-			w.tasks.Get(id).planInput(p.upload.finish, p.upload.airtime)
+			created := w.tasks.Get(id)
+			created.planInput(p.upload.finish, p.upload.airtime)
+			created.precedesAcceptance = s.acceptedOn[0] == 0
 		} else {
 			if c.GetPartner() != upload.Partner {
 				h.token.drone = w.self // the earlier pair is intact and keeps the job
