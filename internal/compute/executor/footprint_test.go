@@ -62,6 +62,7 @@ func TestVerdictAndQualityFollowTheGroundResolution(t *testing.T) {
 		require.Equal(t, test.verdict, result.Verdict, name)
 		require.Equal(t, test.qualities, listQualities(result.Footprints), name)
 		require.Equal(t, test.verdict == VerdictInconclusive || name == "near the limit", len(result.Warnings) > 0, name)
+		require.Equal(t, name == "no height", slices.Contains(result.Warnings, UnknownResolutionText), name)
 	}
 }
 

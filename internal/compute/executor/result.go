@@ -93,6 +93,11 @@ func (r *Result) RequireKnownResolution() {
 	}
 }
 
+// OmitUnknownResolution returns a copy of warnings without UnknownResolutionText, for a scan that has another cause for doubt.
+func OmitUnknownResolution(warnings []string) []string {
+	return slices.DeleteFunc(slices.Clone(warnings), func(warning string) bool { return warning == UnknownResolutionText })
+}
+
 // GetVerdictIgnoringResolution returns the verdict from before RequireKnownResolution.
 func (r Result) GetVerdictIgnoringResolution() Verdict {
 	if r.Verdict == VerdictInconclusive && slices.Contains(r.Warnings, UnknownResolutionText) {

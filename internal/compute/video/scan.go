@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -29,7 +28,7 @@ type Report struct {
 // AddWholeGap records that any part of the video may be missing for reason. The report then clears nothing.
 func (r *Report) AddWholeGap(reason string) {
 	gap := Gap{EndS: r.DurationS, Reason: reason}
-	r.Warnings = slices.DeleteFunc(slices.Clone(r.Warnings), func(warning string) bool { return warning == executor.UnknownResolutionText })
+	r.Warnings = executor.OmitUnknownResolution(r.Warnings)
 	r.Gaps, r.Warnings = AddGap(r.Gaps, gap), append(r.Warnings, gap.String())
 	if len(r.Detections) == 0 {
 		r.Verdict = executor.VerdictInconclusive

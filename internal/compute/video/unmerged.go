@@ -21,6 +21,6 @@ func (r *Report) AddDetections(results map[float64]executor.Result) {
 	}
 	r.Detections = append(r.Detections, people.listDetections()...)
 	slices.SortStableFunc(r.Detections, func(a, b thermal.Detection) int { return cmp.Compare(b.Confidence, a.Confidence) })
-	r.Warnings = slices.DeleteFunc(slices.Clone(r.Warnings), func(warning string) bool { return warning == executor.UnknownResolutionText })
+	r.Warnings = executor.OmitUnknownResolution(r.Warnings)
 	r.AddWarning("some detections are from frames that this scan has not reached again, so a person may be listed more than once")
 }

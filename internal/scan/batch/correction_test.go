@@ -26,4 +26,18 @@ func TestFrameFollowsTheCorrectionOfItsJob(t *testing.T) {
 	frame.Finding, frame.Correction = client.FindingNotScanned, &client.Correction{State: client.CorrectionDoubted}
 	_, err = frame.parseScan()
 	require.ErrorIs(t, err, ErrFailed)
+
+	frame.Result, frame.Correction = personOutput, &client.Correction{State: client.CorrectionCorrected, Result: emptyOutput}
+	scan, err = frame.parseScan()
+	require.NoError(t, err, "a corrected false alarm without a height is no gap")
+	require.Equal(t, executor.VerdictNobodyFound, scan.GetVerdictIgnoringResolution())
+}
+
+func TestRowInDoubtLacksTheWarningThatOnlyTheResolutionIsUnknown(t *testing.T) {
+	output, err := executor.Execute(t.Context(), executor.KindPerson, sampledata.EmptyImage)
+	require.NoError(t, err)
+	doubted := Result{Job: &client.Job{State: client.JobSucceeded, Kind: executor.KindPerson, Result: output, Finding: client.FindingNotScanned}}
+	require.Contains(t, doubted.GetRow().Result.Warnings, executor.UnknownResolutionText)
+	doubted.Correction = &client.Correction{State: client.CorrectionDoubted}
+	require.NotContains(t, doubted.GetRow().Result.Warnings, executor.UnknownResolutionText)
 }

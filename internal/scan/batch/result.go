@@ -80,6 +80,9 @@ func (r Result) GetRow() Row {
 	row.JobID, row.JobState = r.ID, string(r.State)
 	switch scan, err := executor.ParseResult(r.Kind, r.GetBestResult()); {
 	case err == nil && r.Correction != nil && r.Finding == client.FindingNotScanned:
+		if r.Correction.State != client.CorrectionCorrected {
+			scan.Warnings = executor.OmitUnknownResolution(scan.Warnings)
+		}
 		scan.Verdict, scan.Warnings = executor.VerdictInconclusive, append(scan.Warnings, r.Explanation)
 		row.Result = &scan
 	case err == nil:
@@ -100,7 +103,7 @@ func (r Result) parseScan() (executor.Result, error) {
 		return executor.Result{}, r.Err
 	case r.State == client.JobRefused:
 		return executor.Result{}, fmt.Errorf("job %w: %s", ErrRefused, r.Explanation)
-	case r.State != client.JobSucceeded || r.Correction != nil && r.Finding == client.FindingNotScanned:
+	case r.State != client.JobSucceeded || r.IsInDoubt():
 		return executor.Result{}, fmt.Errorf("job %w: %s", ErrFailed, r.Explanation)
 	}
 	return executor.ParseResult(r.Kind, r.GetBestResult())

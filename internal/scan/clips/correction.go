@@ -2,7 +2,6 @@ package clips
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
@@ -37,7 +36,7 @@ func (l *Library) applyCorrections(stored record) client.Video {
 	default:
 		return corrected
 	}
-	result.Verdict, result.Warnings = string(executor.VerdictInconclusive), append(slices.Clone(result.Warnings), corrected.Summary)
+	result.Verdict, result.Warnings = string(executor.VerdictInconclusive), append(executor.OmitUnknownResolution(result.Warnings), corrected.Summary)
 	corrected.Result = &result
 	return corrected
 }

@@ -27,13 +27,31 @@ func (j *correctedJobs) HandleCorrections(handler func(job.Status, job.Correctio
 	j.handler = handler
 }
 
+func (j *correctedJobs) adaptMember(member *service.Member) {
+	if member.ID == mesh.HandheldID(0) {
+		j.Jobs, member.Jobs = member.Jobs, j
+	}
+}
+
+// correctFrame sends correction for the newest job, and waits for its confirmation.
+func (j *correctedJobs) correctFrame(t *testing.T, f *fixture, correction job.Correction) {
+	var frame job.Status
+	require.NoError(t, f.user.VisitJobs(t.Context(), client.JobQuery{}, func(current service.Job) bool {
+		frame = current.Status
+		return false
+	}))
+	confirmed := make(chan struct{})
+	f.CallOnLoop(func() { j.handler(frame, correction, func() { close(confirmed) }) })
+	select {
+	case <-confirmed:
+	case <-time.After(inprocess.Timeout):
+		require.Fail(t, "the correction is not confirmed", "state %d", correction.State)
+	}
+}
+
 func TestFinishedVideoFollowsTheCorrectionsOfItsFrames(t *testing.T) {
 	jobs := &correctedJobs{}
-	f := newFixture(t, inprocess.Options{Adapt: func(member *service.Member) {
-		if member.ID == mesh.HandheldID(0) {
-			jobs.Jobs, member.Jobs = member.Jobs, jobs
-		}
-	}})
+	f := newFixture(t, inprocess.Options{Adapt: jobs.adaptMember})
 	f.clip = samplevideo.EncodeFlight(t, "empty.jpg")
 	library, closeLibrary := f.openLibrary()
 	requireFinding := func(id string, expected client.Finding) client.Video {
@@ -45,11 +63,6 @@ func TestFinishedVideoFollowsTheCorrectionsOfItsFrames(t *testing.T) {
 	}
 	id := f.uploadClip(library)
 	requireFinding(id, client.FindingNobody)
-	var frame job.Status
-	require.NoError(t, f.user.VisitJobs(t.Context(), client.JobQuery{}, func(current service.Job) bool {
-		frame = current.Status
-		return false
-	}))
 	output, err := executor.Execute(t.Context(), executor.KindPerson, sampledata.PersonImage)
 	require.NoError(t, err)
 
@@ -60,13 +73,7 @@ func TestFinishedVideoFollowsTheCorrectionsOfItsFrames(t *testing.T) {
 		{job.Correction{State: job.Doubted}, client.FindingNotScanned},
 		{job.Correction{State: job.Corrected, Output: output}, client.FindingPeople},
 	} {
-		confirmed := make(chan struct{})
-		f.CallOnLoop(func() { jobs.handler(frame, step.correction, func() { close(confirmed) }) })
-		select {
-		case <-confirmed:
-		case <-time.After(inprocess.Timeout):
-			require.Fail(t, "the correction is not confirmed", "state %d", step.correction.State)
-		}
+		jobs.correctFrame(t, f, step.correction)
 		assert.Equal(t, string(executor.VerdictInconclusive), requireFinding(id, step.expected).Result.Verdict)
 		closeLibrary()
 		f.Restart()
@@ -75,4 +82,20 @@ func TestFinishedVideoFollowsTheCorrectionsOfItsFrames(t *testing.T) {
 		requireFinding(id, step.expected)
 	}
 	requireFinding(f.uploadClip(library), client.FindingNobody) // a second upload has jobs of its own
+}
+
+func TestVideoInDoubtLacksTheWarningThatOnlyTheResolutionIsUnknown(t *testing.T) {
+	jobs := &correctedJobs{}
+	f := newFixture(t, inprocess.Options{Adapt: jobs.adaptMember})
+	f.clip = samplevideo.EncodeFlight(t, "empty.jpg", "-sn")
+	library, _ := f.openLibrary()
+	id := f.uploadClip(library)
+	listWarnings := func() []string {
+		finished, err := library.AwaitVideo(t.Context(), f.user, id, 2*time.Minute)
+		require.NoError(t, err)
+		return finished.Result.Warnings
+	}
+	require.Contains(t, listWarnings(), executor.UnknownResolutionText)
+	jobs.correctFrame(t, f, job.Correction{State: job.Doubted})
+	require.NotContains(t, listWarnings(), executor.UnknownResolutionText)
 }
