@@ -1,6 +1,7 @@
 package message
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
@@ -24,6 +25,8 @@ type logState struct {
 	// deliveredThrough marks, by index, recipients that have this all-hands message and every earlier one. It bounds findLogPredecessor,
 	// and is nil once the message has ended.
 	deliveredThrough wire.Bitmap
+	// othersDeliveredThrough does so for handhelds that are not its recipients, such as its sender.
+	othersDeliveredThrough []mesh.NodeID
 }
 
 func (m *outgoing) getPriority() allhands.Priority {
@@ -133,11 +136,18 @@ func (s *sender) withdrawMessage(m *outgoing) {
 // findLogPredecessor returns the latest all-hands message before m that recipient lacks, or nil. A receipt says nothing about
 // earlier messages, because its message may have had FlagEarly.
 func (m *outgoing) findLogPredecessor(recipient mesh.NodeID) *outgoing {
-	var latest *outgoing // that is addressed to recipient
+	var latest, latestOther *outgoing // that is addressed to recipient, and that is not
 	latestIndex := 0
 	for earlier := m.earlierInLog; earlier != nil; earlier = earlier.earlierInLog {
 		index, isAddressed := slices.BinarySearch(earlier.recipients, recipient)
-		if !isAddressed || earlier.deliveredThrough == nil {
+		if earlier.deliveredThrough == nil {
+			continue
+		}
+		if !isAddressed {
+			if slices.Contains(earlier.othersDeliveredThrough, recipient) {
+				break
+			}
+			latestOther = cmp.Or(latestOther, earlier)
 			continue
 		}
 		if !earlier.delivered.Has(index) {
@@ -152,6 +162,9 @@ func (m *outgoing) findLogPredecessor(recipient mesh.NodeID) *outgoing {
 	}
 	if latest != nil {
 		latest.deliveredThrough.Add(latestIndex)
+	}
+	if latestOther != nil {
+		latestOther.othersDeliveredThrough = append(latestOther.othersDeliveredThrough, recipient)
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package message
 
 import (
+	"cmp"
 	"runtime"
 	"testing"
 	"time"
@@ -138,4 +139,25 @@ func TestMessageThatDoesNotFitTheReorderBufferIsRequestedInItsTurn(t *testing.T)
 	s.Filter = nil
 	s.waitUntilIdle()
 	require.Equal(t, []string{"first", "second"}, s.readBodies(1))
+}
+
+// A sender's notices about revoked handhelds go to itself, and none of its messages to all hands is addressed to it.
+func TestSearchForALogPredecessorPassesUnaddressedMessagesOnlyOnce(t *testing.T) {
+	absent, unaddressed := mesh.HandheldID(1), mesh.HandheldID(0)
+	var oldest, latest *outgoing
+	appendMessage := func() {
+		added := &outgoing{}
+		added.recipients, added.delivered, added.deliveredThrough = []mesh.NodeID{absent}, wire.NewBitmap(1), wire.NewBitmap(1)
+		added.earlierInLog, latest, oldest = latest, added, cmp.Or(oldest, added)
+	}
+	for range 3 {
+		appendMessage()
+	}
+	require.Nil(t, latest.findLogPredecessor(unaddressed))
+	appendMessage()
+	require.Same(t, latest.earlierInLog, latest.findLogPredecessor(absent))
+	oldest.recipients = []mesh.NodeID{unaddressed} // only a search that reaches it returns it
+	require.Nil(t, latest.findLogPredecessor(unaddressed))
+	latest.earlierInLog.recipients = []mesh.NodeID{unaddressed}
+	require.Same(t, latest.earlierInLog, latest.findLogPredecessor(unaddressed), "a message after the searched ones")
 }
