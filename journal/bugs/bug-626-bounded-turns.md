@@ -18,7 +18,7 @@
 no earlier cancellation has ended would make the sets depend on the order of arrival.
 
 **Measured** with the two scripts, once each, on a host with a load of over 100 on 32 cores: the slowest mayday took 1.1 s after the revocations, for which the post used 3 s of processor time
-instead of 34 to 42 s, and 0.9 s at the returning post. The last cycle cost a recipient 167 ms instead of 330 ms. Ten times those backlogs were not measured.
+instead of 34 to 42 s, and 0.9 s at the returning post. The last cycle cost a recipient 167 ms instead of 330 ms. [Larger backlogs](../check-of-flags-and-backlog-fixes.md) were measured later.
 
 **Cost.** Up to 32,768 cached headers, only with topics of at least 128 events.
 
