@@ -94,6 +94,7 @@ func TestWithdrawalIsAnsweredWhileTheDiskRefusesItsNote(t *testing.T) {
 	withdrawn, err := swarm.Connect(inprocess.Alpha1).WithdrawReport(inprocess.NewContext(t), final.ID)
 	require.NoError(t, err)
 	require.Equal(t, client.ReportWithdrawn, withdrawn.Report.State)
+	require.True(t, withdrawn.IsReportWithdrawn)
 	swarm.CrashAndRestart()
 	waitForReportState(t, swarm.Connect(inprocess.Alpha1), final.ID, client.ReportWithdrawn)
 }

@@ -27,6 +27,11 @@ func (r *Reporter) getReportStatus(current Job) (*client.ReportStatus, error) {
 	return r.describeReport(current, sent, err), nil
 }
 
+// HasWithdrawal is IsReportWithdrawn, and also true while the outbox has a withdrawal that the note still lacks. It needs Report.
+func (j Job) HasWithdrawal() bool {
+	return j.IsReportWithdrawn || j.Report != nil && j.Report.State == client.ReportWithdrawn
+}
+
 // describeReport takes the results of findReport.
 func (r *Reporter) describeReport(current Job, sent message.Status, err error) *client.ReportStatus {
 	roster, isDue := r.handheld.GetRoster(), r.handheld.Jobs.dueKeys[current.IdempotencyKey]

@@ -257,7 +257,7 @@ func convertJob(source service.Job) client.Job {
 		SubmittedAt: source.SubmittedAt.UTC(), Late: source.Late, IsLocal: source.IsLocal(), Drones: convertDronePair(source.Drones), CopyCount: source.GetCopyCount(),
 		Attempts: source.Attempts, FencedResults: source.FencedResults, ReportMessageID: source.ReportMessageID,
 		Batch: source.Batch, Source: source.Source, SubmittedBy: source.Phone, InputSHA256: hex.EncodeToString(source.InputSHA256), RetryOf: source.RetryOf, RetriedAs: source.RetriedAs,
-		Finding: source.GetFinding(), Report: source.Report, IsReportWithdrawn: source.IsReportWithdrawn, IsRecovering: source.IsRecovering, IsOverdue: source.IsOverdue,
+		Finding: source.GetFinding(), Report: source.Report, IsReportWithdrawn: source.HasWithdrawal(), IsRecovering: source.IsRecovering, IsOverdue: source.IsOverdue,
 		Reason: string(source.Reason), Detail: source.Detail, RetryAfterMS: source.RetryAfter.Milliseconds(),
 		Timing: client.Timing{
 			PlacedMS: timing.Placed.Milliseconds(), UploadedMS: timing.Uploaded.Milliseconds(), AcceptedMS: timing.Accepted.Milliseconds(),
