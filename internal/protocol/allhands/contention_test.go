@@ -76,7 +76,7 @@ func TestOnlyTheFirstTwoCopiesOfABurstAreUrgentOnAContendedChannel(t *testing.T)
 
 // A collection that ends early makes every drone report to the sender over the whole path, and leaves the logs different.
 func TestCollectionOutlastsTheHoldsOfALongPath(t *testing.T) {
-	s := newLine(t, 12, 24, 0)
+	s := newLine(t, 20, 40, 0)
 	s.Hold, s.Delay = 400*time.Millisecond, 400*time.Millisecond
 	sent := s.publishEntry(0, PriorityMayday, 200, true)
 	s.waitUntil(time.Minute, "the sender has every receipt", func() bool { return sent.pending.countHandhelds() == 1 })

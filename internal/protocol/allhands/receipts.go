@@ -25,6 +25,8 @@ const (
 	reportHopCount, settleHopCount, collectionHopCount = 1, 6, 144
 	// maxCollectionTimeout bounds how long the drones keep an entry that all recipients have, if its root is lost.
 	maxCollectionTimeout = 40 * time.Second
+	// maxRootTimeout lets the root's flood precede that. The flood follows the entry's path, so it needs only a margin for jitter.
+	maxRootTimeout = 30 * time.Second
 	// A link with more than maxFloodBacklogBytes queued gets no flood of states. Repair then covers them at its own pace.
 	maxFloodBacklogBytes = 4 * maxBacklogBytes
 )
@@ -80,13 +82,14 @@ func (l *Log) endDueCollections() {
 		return
 	}
 	now, hopDelay := l.environment.Clock.Now(), l.getHopDelay()
-	timeout := min(collectionTimeout+collectionHopCount*hopDelay, maxCollectionTimeout)
+	scaledTimeout := collectionTimeout + collectionHopCount*hopDelay
+	timeout, rootTimeout := min(scaledTimeout, maxCollectionTimeout), min(scaledTimeout/2, maxRootTimeout)
 	for _, e := range l.collecting.All() {
 		switch age := now - e.startedAt; {
 		case l.isWaveDeferred(e) && !e.isDeleted: // its flooded state would make every drone request it
 		case e.isDeleted || age >= timeout:
 			l.endCollection(e)
-		case e.parent.IsHandheld() && (now-e.changedAt >= settleDelay+settleHopCount*hopDelay || age >= timeout/2):
+		case e.parent.IsHandheld() && (now-e.changedAt >= settleDelay+settleHopCount*hopDelay || age >= rootTimeout):
 			l.endCollection(e)
 			l.floodState(e.ID, nil, flagFlooded)
 		}
