@@ -88,8 +88,7 @@ func (s *Swarm) CheckSafety() []string {
 // promises P1 to P3 it requires that the stores empty, and that no accepted allow_late job fails unless
 // four of its executions ended with their drones.
 func (s *Swarm) CheckCompletion() []string {
-	if s.Settle(scenario.DrainLimit) || s.hasRecoveringJob() && s.Settle(scenario.DrainLimit) || s.awaitsOnlyUnknownReceipts() && s.Settle(RepairLimit) ||
-		s.Scenario.HasWiFi() && slices.ContainsFunc(s.Index.Jobs, s.hasJustBecomeUnknown) && s.Settle(2*RepairLimit) { // their reports cross a contended mesh
+	if s.Settle(scenario.DrainLimit) || s.hasRecoveringJob() && s.Settle(scenario.DrainLimit) || s.awaitsOnlyUnknownReceipts() && s.Settle(RepairLimit) {
 		s.checkStoresAreEmpty()
 	} else {
 		s.reportOpenWork()

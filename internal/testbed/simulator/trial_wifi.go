@@ -31,9 +31,6 @@ var wifiFaultKinds = []faultKind{
 		t.addFillerTraffic(drawChoice(t.random, radio.BroadcastMesh, radio.BroadcastAccess), 0.6, t.Now()+t.drawFaultDuration())
 	}},
 	{"mass_mayday", func(t *trial) { // faster than the waves, so that some wait at their roots
-		if t.counters["trial_mass_maydays"] == 2 { // a narrow mesh needs over a minute to delete the entries of many
-			return
-		}
 		t.counters["trial_mass_maydays"]++
 		for range 15 + t.random.IntN(30) {
 			if sender := t.drawHandheld(); t.IsRunning(sender) {
