@@ -87,6 +87,11 @@ func (u *usage) getFreeBytes(sixteenths int64) int64 {
 	return u.capacityBytes*sixteenths/16 - u.totalBytes
 }
 
+// isLongStream reports whether the urgent items of the stream of item get no reserve.
+func (u *usage) isLongStream(item *Item) bool {
+	return 32*u.byStream[item.getStream()] > max(u.getFreeBytes(14), 0)
+}
+
 func (u *usage) isOverQuota(item *Item) bool {
 	pair, origin, destination := item.listAccounts()
 	freeBytes := u.getFreeBytes(12)
@@ -172,7 +177,7 @@ func (q *quotas) GetFreeBytes() int64 {
 func (q *quotas) CheckAdmission(item *Item, bodyBytes int) error {
 	charged := q.getUsage(item)
 	freeBytes := min(charged.getFreeBytes(12), q.getStoreFreeBytes(item))
-	switch isLongStream := 32*charged.byStream[item.getStream()] > max(charged.getFreeBytes(14), 0); {
+	switch isLongStream := charged.isLongStream(item); {
 	case !item.IsUrgent:
 	case isLongStream && charged.isOverQuota(item):
 		freeBytes = min(charged.getFreeBytes(11), freeBytes)
@@ -198,14 +203,16 @@ func (q *quotas) CheckAdmission(item *Item, bodyBytes int) error {
 }
 
 // canAcceptOffer applies the quotas to a new item and only the capacity to a repair. A third copy that is not urgent
-// needs a drone that is under half full, so that it keeps out neither of those.
+// needs a drone that is under half full, so that it keeps out neither of those. That of a long urgent stream leaves a sixteenth for new jobs.
 func (q *quotas) canAcceptOffer(offered *offer, isDistant bool) bool {
 	sixteenths := int64(16)
 	switch {
 	case offered.flags&flagAcknowledged == 0:
 		return q.CheckAdmission(&offered.Item, offered.sizeBytes) == nil
 	case isDistant && offered.Class == mesh.ClassUrgent && offered.sizeBytes <= smallItemBytes:
-		sixteenths = 13
+		if sixteenths = 13; q.usage.isLongStream(&offered.Item) {
+			sixteenths = 11
+		}
 	case isDistant:
 		sixteenths = 8
 	}
