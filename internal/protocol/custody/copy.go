@@ -97,6 +97,7 @@ type Copy struct {
 	wasOnTwoDrones    bool // this run has seen a confirmation, so the item has been on two drones
 	isRecovered       bool // read from disk and not confirmed since, so it may never have been
 	mayHaveWaited     bool // read from disk, whose record may be older than isWaiting
+	isLaterCopy       bool // see IsLaterCopy
 	isSuperseded      bool
 	isDormant         bool // the owner does not know of the copy, which arrived as the distant one
 	// These two flags never fall, and travel in every state.

@@ -86,7 +86,7 @@ func (r *replicator) createOfferedCopy(origin mesh.Peer, offered *offer) *Copy {
 		r.sendAbsence(origin.ID, offered.class, absence{offered.ID, offered.assignment.generation, causeRefused})
 	default:
 		c := r.createCopy(offered.Item, offered.sizeBytes)
-		c.isDormant = isDistant
+		c.isDormant, c.isLaterCopy = isDistant, offered.flags&flagAcknowledged != 0
 		return c
 	}
 	return nil

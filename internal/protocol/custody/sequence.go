@@ -18,6 +18,9 @@ func (c *Copy) isProvisional() bool {
 // IsRecovered reports whether c was read from disk and has not been confirmed since.
 func (c *Copy) IsRecovered() bool { return c.isRecovered }
 
+// IsLaterCopy reports whether this run got c as a repair, a hand-over or a third copy, so that other drones have held its item before.
+func (c *Copy) IsLaterCopy() bool { return c.isLaterCopy }
+
 // GetCreationTime returns the Clock time since which this run has had c. That precedes Owner.HandleCopy for a distant copy.
 func (c *Copy) GetCreationTime() time.Duration { return c.createdAt }
 

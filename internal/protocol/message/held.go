@@ -117,10 +117,11 @@ func (t *heldTask) getPredecessor() ID {
 	return t.message.custodian.marks.findPredecessor(t.message.envelope, t.recipient)
 }
 
-// getOffer counts a former partner, and a sender that is out of reach or has used a carrier, as holders that may have delivered the message.
+// getOffer counts a former partner, the drones that preceded this one, and a sender that is out of reach or has used a carrier, as holders that may have delivered the message.
 func (t *heldTask) getOffer() offer {
 	h := t.message
-	offered := h.buildOffer(h.custodian.Clock, h.isCarried || !h.isConfirmed() || h.copy.GetPartner() != h.firstPartner || !h.custodian.dispatcher.isReachable(h.id.Sender.ID))
+	isFirstPair := h.isConfirmed() && !h.copy.IsLaterCopy() && h.copy.GetPartner() == h.firstPartner
+	offered := h.buildOffer(h.custodian.Clock, h.isCarried || !isFirstPair || !h.custodian.dispatcher.isReachable(h.id.Sender.ID))
 	offered.wasPushed = h.postponed != nil && t.attemptCount > 0 || t.pushedAt != 0 && h.custodian.Clock.Now()-t.addedAt < minCheckedAge
 	return offered
 }

@@ -66,6 +66,30 @@ func TestLocalRepeatOfAMaydayAfterALostDiskIsLabelled(t *testing.T) {
 	}
 }
 
+// No drone shows the lost disk's run, and the new holder delivers the message before its source has told it of the receipt.
+func TestRepeatFromARepairedCopyIsLabelledWithoutEvidenceOfTheLoss(t *testing.T) {
+	s, newHolder := newSwarm(t, 1, 3, 3), mesh.DroneID(2)
+	s.Run(time.Second)
+	s.Isolate(newHolder)
+	s.handhelds[2].Crash()
+	id := s.waitForState(s.sendText(0, "order", 1, 2), Stored).ID
+	s.Run(5 * time.Second)
+	require.Equal(t, []string{"order"}, s.readBodies(1))
+	s.Filter = func(d harness.Datagram) bool {
+		return getKind(d) != kindRun && (d.Destination != newHolder || getKind(d) == 0 || d.Origin.ID == mesh.HandheldID(1))
+	}
+	s.restartHandheld(1, virtual.NewDisk())
+	s.Isolate(mesh.HandheldID(1))
+	s.Run(time.Second)
+	s.drones[1].Crash()
+	s.Connect(mesh.DroneID(0), newHolder)
+	s.waitUntil("the copy is repaired", func() bool { return s.hasSynced(newHolder, id) })
+	s.Connect(newHolder, mesh.HandheldID(1))
+	s.waitUntil("the message has arrived again", func() bool { return len(s.readBodies(1)) > 0 })
+	require.False(t, s.handhelds[1].receiver.hasLostDisk())
+	require.True(t, s.handhelds[1].ReadInbox(0, 1)[0].MayBeRepeat)
+}
+
 // The lost disk has listed a later message. No node remembers that, but the holders of the earlier one have seen the lost disk's run.
 func TestMessageThatOnlyALostDiskHasPassedIsLabelled(t *testing.T) {
 	s := newSwarm(t, 1, 4, 2)
