@@ -52,6 +52,22 @@ Unless a line says otherwise, these come from reading the code of 843f9177, and 
 - Assigning 500 urgent messages of one sender took 190 s on a loaded host, and got slower with each.
 - Not run: slow disks during a backup, missions of hours, `swarmnet-radios@` with cards, the udev rule, and an enrollment that spreads only between handhelds.
 
+**From a third test of the core, at d6548b79**
+
+[Four of its leads](bugs/bug-leads-of-the-core-test.md) were traced. These were seen on a host with a load of 50 to 150, or in the simulator.
+
+- A job with a deadline of 30 s was still `pending` after 2.3 s, once, on Wi-Fi with Europe's channels and disk faults.
+- In the simulator on Wi-Fi, three jobs with a deadline of 10 s were neither accepted nor refused, and two of 326 scenarios failed over 1% of the admitted jobs that no fault hit. One of 42 ferry scenarios timed out.
+- Not run: revocations on the Wi-Fi model, the kernel's failure reports, ferries on real processes, and damaged files under load.
+
+**From a third test of the operator's tools, at d6548b79**
+
+- `resend MESSAGE` of a cancelled mayday puts "MAYDAY" into the replacement's inbox without its cancellation. It has the label, and the incident stays cancelled. Seen once.
+- `enroll handheld North` is accepted without a warning beside a team `north`, whose name then addresses that person.
+- A rebuild after disk damage may hide new maydays, as one after an upgrade did. One trial did not start a rebuild.
+- A replacement's catch-up can end by its timeout while a long import of the backup still runs, and adopted events keep the lost disk's `InboxCursor`. That was only read.
+- Not run: maps, uploaded videos across an upgrade, TAK, a restore of `mission/`, and missions of hours.
+
 **From writing the known issues' tests**
 
 - The closure of a finding did not reach, within 30 s, a rescuer of another team whom its report had named as a recipient. That was seen in process, and not examined.
@@ -65,12 +81,11 @@ Unless a line says otherwise, these come from reading the code of 843f9177, and 
 
 ## Weak tests
 
-An audit of 843f9177 found these.
+An audit of 843f9177 found these. [Bug 681](bugs/bug-681-weakened-tests.md) has those that were restored.
 
 | Test | Weakness | What it may hide |
 |---|---|---|
-| Wi-Fi trials | At most two mass maydays, and 10 s more after an `unknown` job. `go test` runs 7 seeds, and about 1 in 200 fails. Four failing seeds were removed from `simulations.txt` | Slow deletions, and backlogs on Europe's channels |
-| [Declared changes](test-changes.md) | A backlog keeps 3% of a radio instead of 5%, and receipts are collected over 12 drones instead of 20 | Slow backlogs |
+| Wi-Fi trials | `go test` runs 7 seeds, and about 1 in 300 fails. Four failing seeds were removed from `simulations.txt` | Late copies, and backlogs on Europe's channels |
 | `.ci/run` | It runs 19 of 67 field trials, and the upgrade tests skip without Git history | Regressions in upgrades and stalls |
 | `test/known_issues/run` | It succeeds if a test passes, and takes any violation as the expected one. The link's seed 6084 passes | A new loss on a listed seed |
 

@@ -11,7 +11,7 @@ The reviewer, a model, wrote none of the redesign. It read every modified or del
 | `TestLightLoadFinishesOnEachWiFiProfile` | It compared busy time and airtime on the mesh channel only | Weaker. It now also compares the sums of the other channels. One access channel can have 0.2% of airtime, and differed by just over a third |
 | `TestHandheldsLeaveADroneThatRefusesWork` | A new case raised the limit for a draining drone from 3 to 5 s | Weaker. That case has 3 s again |
 | `TestCrowdSpreadsOverSeveralDrones` | It required a link at any moment within 1.6 s of the crash, instead of at its end | Weaker. It now requires both |
-| `allhands.TestCollectionOutlastsTheHoldsOfALongPath` | 12 drones instead of 20, when bb96186a bounded the collection to 40 s | **Weaker, and not restored**: it fails with 20. The test is as new as the mechanism. An early end costs traffic and no delivery, and the longer collection broke the trials' limit of 60 s |
+| `allhands.TestCollectionOutlastsTheHoldsOfALongPath` | 12 drones instead of 20, when bb96186a bounded the collection to 40 s | Weaker. It has 20 again, after a [fix](bugs/bug-681-weakened-tests.md#row-22) |
 | `route.TestWrongAdvertsCauseNoStormAndLeaveNoTrace` | It exchanges a datagram and a reply with each drone before it follows the next hops | Another contract: a wrong cached record may stay until a reply replaces it. Each of those first datagrams must arrive within 1 s, which is new. Accepted |
 | `route.TestNeighborsAgreeOnAnAbsence…`, `TestSimultaneousObservations…` | Rewritten for news instead of beacons | The same leads, offsets and assertions |
 | `link.TestMessagesShareFrames…WithLateAcknowledgements` | Replaced by `TestMessagesAndAcknowledgementsShareFramesOnAContendedChannel` | Another contract: frames are shared when the survey shows contention, and no longer when acknowledgements are late. The new bound is 30 frames, where the old one was 125 |
@@ -38,7 +38,7 @@ No node package imports the testbed, `radio.Device` has no new operation, and no
 | `P3-acknowledged-prefix` of a transcript | An earlier message may read `queued` if its recipient's stream had it before the successor was stored | The promise concerns the messages that recipients lack. In one of 7,667 cases the earlier receipt took over 7 s |
 | `lease-valid` | 1.25 s instead of 0.4 s, on the Wi-Fi model only | That is the shared channel's lease. This checker had never read a Wi-Fi run |
 | `no-invention` | A mayday's repeat must name a mayday from its sender to its recipient | The checker took each repeat for an invented message |
-| `CheckCompletion` | 10 s more on the Wi-Fi model, if a job has just become `unknown` | That happens after 60 s, which is also the limit, and its report needs seconds there |
+| `CheckCompletion` | 10 s more on the Wi-Fi model, if a job has just become `unknown` | That happens after 60 s, which is also the limit, and its report needs seconds there. [Undone since](bugs/bug-681-weakened-tests.md#row-16) |
 
 ## Assertions that the earlier redesigns dropped
 

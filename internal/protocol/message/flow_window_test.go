@@ -8,6 +8,7 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/protocol/custody"
+	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 )
 
 // backloggedWindow is a flowWindow with an endless backlog, whose messages count for roundTrip.
@@ -109,6 +110,18 @@ func TestSlowMeshLeavesOrdinaryMessagesTheirGuaranteedRate(t *testing.T) {
 		c.sampleResources(&pendingSubmission{envelope: &envelope{}, item: &custody.Item{Body: make([]byte, sizeBytes)}, queuedAt: now}, 0)
 		require.InDelta(t, guaranteedPerSecond, c.flow.getGuaranteedLimit(now), 1e-9, "sizeBytes %d", sizeBytes)
 	}
+}
+
+// With minRadioShare at 0.05, overload trial 18011 loses a quarter of its jobs' goodput.
+func TestKnownIssueBacklogKeepsLessThanFivePercentOfARadio(t *testing.T) {
+	knownissue.Expect(t, "a backlog keeps 3% of a congested radio")
+	const sizeBytes, expectedRate = 300, 125
+	saturated := mesh.Link{BytesPerSecond: 1e6, RadioBytesPerSecond: 1e6}
+	c := newSwarm(t, 1, 1, 1).drones[0].Custodian
+	now := c.Clock.Now()
+	c.network, c.flow.roundTrip = linkedNetwork{c.network, saturated, saturated}, time.Second
+	c.sampleResources(&pendingSubmission{envelope: &envelope{}, item: &custody.Item{Body: make([]byte, sizeBytes)}, queuedAt: now - backlogAge}, 0)
+	require.InEpsilon(t, expectedRate, c.flow.getGuaranteedLimit(now), 0.01)
 }
 
 func TestGuaranteedRateFollowsTheCongestedResource(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/history"
+	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/model/scenario"
 )
 
@@ -117,6 +118,35 @@ events: [{at_s: 0, kind: partition, line: [[2000, 0], [2000, 1000]]}]
 	f := startFixture(t, Config{Scenario: parsed})
 	f.ScheduleEvents()
 	f.requireFerryService()
+}
+
+// Each shuttle flies half of the way, and they meet in the middle. No radio path ever joins the camps.
+func TestKnownIssueTwoShuttlesPassNoMessageOn(t *testing.T) {
+	knownissue.Expect(t, "a ferry passes nothing to another ferry")
+	parsed, err := scenario.Parse(`
+seed: 5
+duration_s: 1200
+area: {width_m: 9000, height_m: 1000}
+command_post: {at: [0, 0]}
+drones:
+  - {name: west_shuttle, count: 1, pattern: survey, speed_mps: [29, 29], region: [1500, 500, 4400, 500]}
+  - {name: east_shuttle, count: 1, pattern: survey, speed_mps: [21, 21], region: [4600, 500, 7500, 500]}
+  - {name: west, count: 3, speed_mps: [0, 0], region: [700, 400, 1100, 600]}
+  - {name: east, count: 2, speed_mps: [0, 0], region: [7900, 400, 8300, 600]}
+handhelds:
+  - {name: west_camp, count: 1, placement: {kind: point, at: [600, 500], radius_m: 50}, walk_mps: 0}
+  - {name: east_camp, count: 1, placement: {kind: point, at: [8400, 500], radius_m: 50}, walk_mps: 0}
+radio: {drone: {range_m: 1200, shadowing_sigma_db: 0}, handheld: {range_m: 700, shadowing_sigma_db: 0}}
+`)
+	require.NoError(t, err)
+	f := startFixture(t, Config{Scenario: parsed})
+	f.waitUntil(5*time.Minute, "departure", func() bool { return f.GetPosition(shuttle).X > 3000 }) // so the shuttle is no custodian
+	sent := f.storeMessages(1)[0]
+	f.waitUntil(5*time.Minute, "loaded ferry", func() bool { return f.GetCounters()["message_ferried"] > 0 })
+	f.waitUntil(20*time.Minute, "meeting", func() bool { return f.GetPosition(mesh.DroneID(1)).X-f.GetPosition(shuttle).X < 800 })
+	f.RunUntil(10*time.Minute, func() bool { return len(sent.Deliveries) > 0 })
+	require.Empty(t, f.CheckSafety())
+	f.requireDeliveredOnce(sent)
 }
 
 func TestMessagesCrossAPartitionWithoutGPS(t *testing.T) {

@@ -3,6 +3,7 @@ package console
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/mission/roster"
 	"github.com/vuhara/swarmnet/internal/service"
+	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 )
 
 // replaceRescuer revokes the handheld at index, and enrolls newIndex under its callsign.
@@ -59,38 +61,59 @@ func (m *mission) requireNothingOpen(nodes ...*commandPost) {
 	}
 }
 
+// reassignByRestoredPost closes a mayday and reassigns a finding of h3, replaces h3, and restores the post from before those
+// actions. It checks that they stand, and returns the replacement.
+func (m *mission) reassignByRestoredPost(hasCaughtUp bool) *commandPost {
+	post := m.nodes[0]
+	m.revoke(firstPost)
+	ids := []string{m.send(m.nodes[1], "", client.Mayday{}, allHands), m.send(m.nodes[1], "", newFinding("a", "", 0, 0.9))}
+	m.deliverAll()
+	for _, id := range ids {
+		m.respond(post, id, client.ResponseAssigned, "h3")
+	}
+	m.deliverAll()
+	restoreBackup := m.createBackup(post)
+	m.respond(post, ids[0], client.ResponseClosed, "")
+	m.respond(post, ids[1], client.ResponseAssigned, "h2")
+	m.deliverAll()
+	replacement := m.replaceRescuer(3, 7)
+	if restoreBackup(); hasCaughtUp {
+		m.deliverAll(replacement)
+	}
+	m.deliverAll()
+	require.Len(m.t, listAssignments(m.nodes[2]), 1)
+	require.Empty(m.t, m.nodes[1].listIncidents("status=open&kind=mayday"))
+	require.Empty(m.t, listAssignments(replacement))
+	require.Equal(m.t, []string{"mayday h1 active closed h3"}, summarizeIncidents(replacement.listIncidents("kind=mayday")))
+	// The restored post may send the finding before it has its own later event back.
+	require.Subset(m.t, []string{"survivor h1 active assigned h2"}, summarizeIncidents(replacement.listIncidents("status=open")))
+	return replacement
+}
+
+func (m *mission) requireOnlyClosedMayday(replacement *commandPost) {
+	require.Equal(m.t, []string{"mayday h1 active closed h3"}, summarizeIncidents(replacement.listIncidents("")))
+	m.requireNothingOpen(replacement)
+}
+
 func TestReassignmentByARestoredPostOverrulesNoLaterAction(t *testing.T) {
 	for name, hasCaughtUp := range map[string]bool{"the post meets the replacement at once": false, "the post catches up first": true} {
 		t.Run(name, func(t *testing.T) {
 			runMission(t, func(m *mission) {
-				post := m.nodes[0]
-				m.revoke(firstPost)
-				ids := []string{m.send(m.nodes[1], "", client.Mayday{}, allHands), m.send(m.nodes[1], "", newFinding("a", "", 0, 0.9))}
-				m.deliverAll()
-				for _, id := range ids {
-					m.respond(post, id, client.ResponseAssigned, "h3")
-				}
-				m.deliverAll()
-				restoreBackup := m.createBackup(post)
-				m.respond(post, ids[0], client.ResponseClosed, "")
-				m.respond(post, ids[1], client.ResponseAssigned, "h2")
-				m.deliverAll()
-				replacement := m.replaceRescuer(3, 7)
-				if restoreBackup(); hasCaughtUp {
-					m.deliverAll(replacement)
-				}
-				m.deliverAll()
-				require.Len(m.t, listAssignments(m.nodes[2]), 1)
-				require.Empty(m.t, m.nodes[1].listIncidents("status=open&kind=mayday"))
-				require.Empty(m.t, listAssignments(replacement))
-				require.Equal(m.t, []string{"mayday h1 active closed h3"}, summarizeIncidents(replacement.listIncidents("kind=mayday")))
-				// The restored post may send the finding before it has its own later event back.
-				require.Subset(m.t, []string{"survivor h1 active assigned h2"}, summarizeIncidents(replacement.listIncidents("status=open")))
-				if hasCaughtUp {
-					require.Equal(m.t, []string{"mayday h1 active closed h3"}, summarizeIncidents(replacement.listIncidents("")))
-					m.requireNothingOpen(replacement)
+				if replacement := m.reassignByRestoredPost(hasCaughtUp); hasCaughtUp {
+					m.requireOnlyClosedMayday(replacement)
 				}
 			})
+		})
+	}
+}
+
+// The order of the post's goroutines decides, and about half of the runs fail.
+func TestKnownIssueReplacementListsAFindingThatWasReassigned(t *testing.T) {
+	knownissue.Expect(t, "a restored post sends an assignment to a replacement before it has its own reassignment back")
+	for attempt := 0; attempt < 40 && !t.Failed(); attempt++ {
+		synctest.Test(t, func(t *testing.T) {
+			m := newMission(t)
+			m.requireOnlyClosedMayday(m.reassignByRestoredPost(false))
 		})
 	}
 }
