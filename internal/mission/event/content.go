@@ -133,18 +133,20 @@ func (e *Event) describeMarker(marker client.Marker) {
 	}
 }
 
-// IsSameMarker reports whether two bodies of markers differ at most in their versions and stale times.
+// IsSameMarker reports whether two bodies of markers differ at most in their versions, their stale times and what Move.HasSameGeometry ignores.
 func IsSameMarker(first, second []byte) bool {
 	var encoded [2][]byte
+	var geometries [2]Move
 	for index, body := range [][]byte{first, second} {
 		var marker client.Marker
 		if json.Unmarshal(body, &marker) != nil {
 			return false
 		}
-		marker.Version, marker.StaleAt = 0, time.Time{}
+		geometries[index] = Move{Position: marker.Position, Outline: marker.Outline}
+		marker.Version, marker.StaleAt, marker.Position, marker.Outline = 0, time.Time{}, nil, nil
 		encoded[index], _ = json.Marshal(marker) // every number was decoded from JSON
 	}
-	return bytes.Equal(encoded[0], encoded[1])
+	return bytes.Equal(encoded[0], encoded[1]) && geometries[0].HasSameGeometry(geometries[1])
 }
 
 func (e *Event) describeResponse(response client.Response) {

@@ -2,6 +2,7 @@ package event
 
 import (
 	"encoding/json"
+	"math"
 	"slices"
 
 	"github.com/vuhara/swarmnet/client"
@@ -32,9 +33,20 @@ func (r *Record) GetMove() (move Move) {
 	return move
 }
 
-// HasSameGeometry compares the positions and the outlines.
+// coordinateToleranceDegrees is about 1 cm. A TAK device gets seven decimals, and returns those in its edits and repetitions.
+const coordinateToleranceDegrees = 1e-7
+
+func isSameCoordinate(first, second [2]float64) bool {
+	return max(math.Abs(first[0]-second[0]), math.Abs(first[1]-second[1])) <= coordinateToleranceDegrees
+}
+
+// HasSameGeometry compares the outlines, or else the positions. It ignores what TAK does not return: the uncertainty and a sector's position.
 func (m Move) HasSameGeometry(other Move) bool {
-	return (m.Position == other.Position || m.Position != nil && other.Position != nil && *m.Position == *other.Position) && slices.Equal(m.Outline, other.Outline)
+	if len(m.Outline)+len(other.Outline) > 0 {
+		return slices.EqualFunc(m.Outline, other.Outline, isSameCoordinate)
+	}
+	first, second := m.Position, other.Position
+	return first == second || first != nil && second != nil && isSameCoordinate([2]float64{first.Longitude, first.Latitude}, [2]float64{second.Longitude, second.Latitude})
 }
 
 // SplitMoves takes events of a marker's topic in ascending order. It returns the edits, and the latest KindMove that has a position or nil.

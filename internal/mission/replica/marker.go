@@ -52,7 +52,7 @@ func (r *Replica) prepareMarker(t *transaction, e *event.Event, request *message
 		ownScopes := slices.Clone(e.Scopes)
 		e.Scopes = event.NormalizeScopes(append(e.Scopes, listInheritedScopes(edits, request.Body)...))
 		r.addRecipients(request, slices.DeleteFunc(slices.Clone(e.Scopes), func(scope event.Scope) bool { return slices.Contains(ownScopes, scope) }))
-		if isChange && needsMove(e, request.Body, edits, move) {
+		if isChange && needsMove(e, request.Body, event.GetMovedBody(edits[len(edits)-1], move)) {
 			e.NoticeDigest = string(event.KindMove)
 		}
 	}

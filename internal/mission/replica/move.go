@@ -13,15 +13,14 @@ import (
 // maxSentMoveBytes is the size of the largest event.Move that goes to other handhelds in a message. Repairs carry a larger one.
 const maxSentMoveBytes = message.MaxAllHandsBodyBytes / 2
 
-// needsMove reports whether an event.KindMove must follow the change e, which has no addresses. edits and move precede it.
-func needsMove(e *event.Event, body []byte, edits []*event.Record, move *event.Record) bool {
+// needsMove reports whether an event.KindMove must follow the change e, which has no addresses. shownBody is the marker before it.
+// A change that keeps the position has none, because an edit with addresses may have given that position to only some readers.
+func needsMove(e *event.Event, body, shownBody []byte) bool {
 	if slices.Contains(e.Scopes, event.All) {
 		return len(body) > message.MaxAllHandsBodyBytes
 	}
 	geometry := (&event.Record{Body: body}).GetMove()
-	return !e.Has(event.End) && geometry.Position != nil && (move != nil && !geometry.HasSameGeometry(move.GetMove()) || slices.ContainsFunc(edits, func(edit *event.Record) bool {
-		return (move == nil || edit.Clock >= move.Clock) && !geometry.HasSameGeometry(edit.GetMove())
-	}))
+	return !e.Has(event.End) && geometry.Position != nil && !geometry.HasSameGeometry((&event.Record{Body: shownBody}).GetMove())
 }
 
 // sendMove takes each new event. Its message goes to the known readers that the message of an own edit omits, and to the command

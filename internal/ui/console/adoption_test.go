@@ -9,6 +9,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/mission/event"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 )
 
 func TestReplacementGetsAnImportedAssignee(t *testing.T) {
@@ -24,6 +25,26 @@ func TestReplacementGetsAnImportedAssignee(t *testing.T) {
 		m.deliverAll()
 		require.Equal(m.t, []string{"mayday h1 active assigned h3"}, summarizeIncidents(replacement.listIncidents("")))
 		require.Equal(m.t, "as reported by rescuers", replacement.listIncidents("")[0].GetDecidingAction().Operator)
+	})
+}
+
+func TestKnownIssueReplacementAdoptsAnOutdatedClosure(t *testing.T) {
+	knownissue.Expect(t, "a post ignores the report of a higher action that the root's sender lacks")
+	runMission(t, func(m *mission) {
+		id := m.send(m.nodes[1], "", client.Mayday{}, allHands)
+		m.deliverAll()
+		m.respond(m.nodes[0], id, client.ResponseClosed, "")
+		m.deliverAll()
+		m.radio.Store(nil)
+		sentCount := len(m.nodes[0].listSent())
+		m.respond(m.nodes[0], id, client.ResponseAssigned, "h3")
+		m.deliverMessagesOf(m.nodes[0], m.nodes[3], sentCount)
+		m.revoke(0)
+		m.revoke(firstPost)
+		m.restartFromThirdFormat(m.listNodes()...)
+		replacement := m.enrollEmptyPost("Replacement")
+		m.deliverAll()
+		require.Len(m.t, replacement.listIncidents("status=open"), 1)
 	})
 }
 

@@ -65,7 +65,7 @@ func (h *history) sendUnaddressedEdit(sender *commandPost, marker client.Marker)
 
 // isReplacedDeletion reports whether a later deletion or move of the same marker and for the same scopes stands for deletion.
 func (o *oracle) isReplacedDeletion(deletion *event.Record) bool {
-	return deletion.Has(event.Register) && slices.ContainsFunc(slices.Collect(maps.Values(o.surviving)), func(later *event.Record) bool {
+	return (deletion.Kind == event.KindMarker || deletion.Kind == event.KindMove) && slices.ContainsFunc(slices.Collect(maps.Values(o.surviving)), func(later *event.Record) bool {
 		return later.GetTopic() == deletion.GetTopic() && later.Traits == deletion.Traits && slices.Equal(later.Scopes, deletion.Scopes) && event.Compare(&later.Event, &deletion.Event) > 0
 	})
 }

@@ -1,6 +1,7 @@
 package console
 
 import (
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -15,6 +16,14 @@ import (
 // moveMarker sends edit with a position eastM metres east of the origin.
 func (m *mission) moveMarker(edit markerEdit, eastM float64) {
 	m.send(m.nodes[edit.senderIndex], "", client.Marker{UID: "a", Remarks: edit.remarks, Position: getPositionEast(eastM, 0)}, strings.Fields(edit.addresses)...)
+	waitUntilIdle()
+}
+
+// repeatRoundedMarker sends an edit without addresses as a TAK device does, which has got the position with seven decimals.
+func (m *mission) repeatRoundedMarker(senderIndex int, remarks string, eastM float64) {
+	position := getPositionEast(eastM, 0)
+	position.Longitude = math.Round(position.Longitude*1e7) / 1e7
+	m.send(m.nodes[senderIndex], "", client.Marker{UID: "a", Remarks: remarks, Position: position})
 	waitUntilIdle()
 }
 
@@ -128,5 +137,38 @@ func TestMoveOutlastsItsAuthor(t *testing.T) {
 		m.revoke(2)
 		m.deliverAll()
 		m.requireMarker(m.nodes[3], "first", 500)
+	})
+}
+
+func TestTextEditGivesAnAddressedPositionToNoOtherReader(t *testing.T) {
+	runMission(t, func(m *mission) {
+		m.moveMarker(markerEdit{0, "open", allHands}, 0)
+		for _, publicEastM := range []float64{0, 100} { // the second round follows a move
+			m.moveMarker(markerEdit{0, "morphine", "h1"}, 0)
+			m.deliverAll()
+			m.moveMarker(markerEdit{1, "morphine 5 mg", ""}, publicEastM)
+			m.deliverAll()
+			m.moveMarker(markerEdit{0, "morphine is here", "h1"}, 900)
+			m.deliverAll()
+			m.repeatRoundedMarker(1, "morphine is here, 3 left", 900)
+			m.deliverAll()
+			m.settle(2 * time.Minute)
+			require.Equal(m.t, "morphine is here, 3 left", m.nodes[0].listIncidents("")[0].Text)
+			m.requireMarker(m.nodes[3], "open", publicEastM)
+		}
+	})
+}
+
+func TestRoundedRepetitionOfAMovedMarkerUndoesNoEdit(t *testing.T) {
+	runMission(t, func(m *mission) {
+		for _, edit := range []markerEdit{{3, "open", allHands}, {0, "morphine", "h1"}} {
+			m.moveMarker(edit, 0)
+			m.deliverAll()
+		}
+		m.moveMarker(markerEdit{1, "morphine 5 mg", ""}, 500)
+		m.deliverAll()
+		m.repeatRoundedMarker(3, "open", 500)
+		m.deliverAll()
+		m.requireMarker(m.nodes[0], "morphine 5 mg", 500)
 	})
 }
