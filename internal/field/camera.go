@@ -90,12 +90,13 @@ func assembleCamera(p *process, config DroneConfig, droneConfig *assembly.Config
 		stream.SetFault = func(err error) { postFault("camera", addMissionFault(err)) }
 		submit, interval = stream.SubmitFrames, camera.ReconnectInterval
 	} else {
+		auditor.Rescan = directory.RescanFile
 		videos := *directory
 		videos.Clips, videos.SetFault = handhelds.GetHandheld(id).Records, func(err error) { postFault("camera_video", err) }
 		p.startPolling("camera_video", time.Second, func() error { return detachCall(videos.SubmitFiles)(p.ctx) })
 	}
 	p.startPolling("camera", interval, func() error { return addMissionFault(submit(p.ctx)) })
-	p.startPolling("camera_scans", jobCheckInterval, func() error { return auditor.CheckJobs(p.ctx) })
+	p.startPolling("camera_scans", jobCheckInterval, func() error { return detachCall(auditor.CheckJobs)(p.ctx) })
 	p.loop.Every(time.Second, func() {
 		p.environment.SetFault("camera_jobs", strings.Join(slices.Sorted(maps.Values(stackConfig.Environment.Faults)), "; "))
 	})

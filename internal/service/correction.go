@@ -33,8 +33,8 @@ func (j Job) GetBestOutput() []byte {
 	return j.Output
 }
 
-// isInDoubt reports whether a doubt or a dispute has left the job's image unscanned.
-func (j Job) isInDoubt() bool {
+// IsInDoubt reports whether a doubt or a dispute has left the job's image unscanned.
+func (j Job) IsInDoubt() bool {
 	return j.Correction != nil && j.Correction.State != job.Corrected && j.GetFinding() == client.FindingNotScanned
 }
 

@@ -1,13 +1,17 @@
 package service
 
 import (
+	"cmp"
 	"context"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/compute/video"
 	"github.com/vuhara/swarmnet/internal/mission/event"
 	"github.com/vuhara/swarmnet/internal/mission/replica"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
@@ -17,6 +21,9 @@ import (
 
 // WatchKeyPrefix begins the idempotency keys of the images of submit --watch, which derive from their content.
 const WatchKeyPrefix = "watch/"
+
+// MaxCatchUpWait bounds how long after the first of them a restored handheld holds back the reports that may repeat a withdrawn one.
+const MaxCatchUpWait = 10 * time.Second
 
 // lostReport is a survivor report that the mission log has returned to a restored handheld, whose ledger lacks its job.
 // Its IsWithdrawn says that the log also has its withdrawal.
@@ -36,6 +43,11 @@ func (r *Reporter) listLostReports(kind event.Kind, done func([]lostReport, erro
 		done(nil, nil)
 		return
 	}
+	r.handheld.Log.replica.Flush(func(error) { r.readLostReports(kind, done) }) // a full disk leaves the events that it has
+}
+
+// readLostReports finds only the events that the log has written to the store.
+func (r *Reporter) readLostReports(kind event.Kind, done func([]lostReport, error)) {
 	var ids []message.ID
 	ownEvents := r.member.Store.Read(store.KeyRange{Prefix: replica.GetAuthorPrefix(r.member.ID)})
 	r.service.config.Loop.Offload(func() {
@@ -100,10 +112,19 @@ func (u User) withdrawLostReports(ctx context.Context, isSelected func(lostRepor
 	return withdrawnCount, listErr
 }
 
-// sendUnlessWithdrawnBefore calls send unless final repeats a lost job whose report was withdrawn: the same image in the
-// same batch, or of submit --watch, with no further person. It does not wait for the catch-up, which would delay new reports.
+// mayRepeatLostJob reports whether an earlier job with the image and the batch of j had its idempotency key too. That holds for
+// an image of submit --watch, and for a frame whose batch has the default label of a video with a key. A user's own label may be reused for a new scan.
+func (j Job) mayRepeatLostJob() bool {
+	videoName, _ := video.ParseFrameName(j.Name)
+	code, hasName := strings.CutPrefix(j.Batch, ShortenName(videoName)+" ")
+	_, codeErr := hex.DecodeString(code)
+	return strings.Contains(j.IdempotencyKey, WatchKeyPrefix) || j.Source != "" && hasName && codeErr == nil && len(code) == 2*batchCodeBytes
+}
+
+// sendUnlessWithdrawnBefore calls send unless final repeats a lost job whose report was withdrawn, with no further person.
+// It waits for the catch-up for at most MaxCatchUpWait, because that delays new reports too.
 func (r *Reporter) sendUnlessWithdrawnBefore(final Job, detectionCount int, send func()) {
-	if final.ReportRevision > 0 || final.Batch == "" && !strings.Contains(final.IdempotencyKey, WatchKeyPrefix) {
+	if final.ReportRevision > 0 || !final.mayRepeatLostJob() {
 		send()
 		return
 	}
@@ -124,6 +145,12 @@ func (r *Reporter) sendUnlessWithdrawnBefore(final Job, detectionCount int, send
 		return
 	}
 	isComplete := !r.handheld.Log.replica.GetCatchUp().IsActive
+	if now := r.member.Environment.Clock.Now(); !isComplete && r.member.Store.GetRestoreID() != nil {
+		if r.catchUpDeadline = cmp.Or(r.catchUpDeadline, now+MaxCatchUpWait); now < r.catchUpDeadline {
+			r.service.config.Loop.After(reportRetryInterval, func() { r.reportOutcome(final.Status) })
+			return
+		}
+	}
 	r.listLostReports(event.KindWithdrawal, func(reports []lostReport, err error) { // a failed read costs only a second report
 		if isComplete && err == nil {
 			r.lostWithdrawals = &reports

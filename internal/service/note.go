@@ -64,13 +64,16 @@ func (l Labels) GetImageDigest() string {
 	return fmt.Sprintf("%.8x", l.InputSHA256)
 }
 
+// batchCodeBytes of a digest end the label of a batch that can be resumed.
+const batchCodeBytes = 4
+
 // FormatBatchLabel returns the label under which recipients see the files of one command, or the frames of one video, as one item.
 // A withdrawal selects jobs by their label, so two batches never share one, and a batch that is resumed keeps it.
 // idempotencyKey is empty for a batch that cannot be resumed.
 func FormatBatchLabel(name, idempotencyKey string) string {
 	digest := sha256.Sum256([]byte(cmp.Or(idempotencyKey, rand.Text())))
 	if idempotencyKey != "" {
-		return fmt.Sprintf("%s %x", ShortenName(name), digest[:4])
+		return fmt.Sprintf("%s %x", ShortenName(name), digest[:batchCodeBytes])
 	}
 	return fmt.Sprintf("%s %s %x", ShortenName(name), time.Now().Format(time.DateTime), digest[:3])
 }

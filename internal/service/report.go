@@ -34,6 +34,7 @@ type Reporter struct {
 	blockingError    error // the latest refusal
 	isRetryScheduled bool
 	lostWithdrawals  *[]lostReport // nil until they have been read after the catch-up
+	catchUpDeadline  time.Duration // zero until a report has waited for the catch-up
 }
 
 func (r *Reporter) observeReports() {

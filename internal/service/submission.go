@@ -431,7 +431,7 @@ func isSameInput(request JobRequest, retried Job) bool {
 
 // inheritRequest makes request the retry of retried.
 func (s *Submitter) inheritRequest(request *JobRequest, retried Job) error {
-	if !retried.State.IsFinal() || retried.State == job.Succeeded && !retried.isInDoubt() {
+	if !retried.State.IsFinal() || retried.State == job.Succeeded && !retried.IsInDoubt() {
 		return fmt.Errorf("%w: job %s is %s, expected refused, failed or unknown, or a result that is in doubt", ErrConflict, retried.ID, retried.State)
 	}
 	if !isSameInput(*request, retried) {

@@ -12,4 +12,7 @@ Not retrying a cancellation was simpler, but leaves a false mayday open after ev
 
 **Tests.** `TestLinkErrorsAreAnOutage`, `TestDelayedCancellationLeavesALaterMaydayOpen`.
 
+**A short outage.** A test of this fix cut the link for 4 s. The client's own retries hid that from the command, so the later mayday was cancelled. The comparison now follows any delay of over a second.
+The test is `TestCancellationThatIsDelayedWithoutAnErrorLeavesALaterMaydayOpen`.
+
 **Open.** A mayday within a second of the command's start, or during its last attempt, is still cancelled, as by any command. A forward step of the handheld's clock during the outage makes a mayday before that step look earlier.

@@ -17,4 +17,7 @@ Adding that age to the age of the direction was rejected: a second of flight wou
 The camera now has the longest focal length around the exposure, and the shortest as `MinFocalLength`, which gives the resolution. A drone of an earlier release ignores that field.
 `PictureZoom` could not carry it, because the detector credits an enlargement. The test is `TestPhotoDuringAZoomHasTheNarrowFootprintAndTheCoarseResolution`.
 
-**Open.** A zoom that is undone between two reports, or after which the camera is silent, goes unnoticed.
+**The corners.** With that focal length, a person in the corner of a wide photo just before a zoom to 8x was 53 m off, at an uncertainty of 50 m. Before, the position was exact.
+The uncertainty had the shift of the view's sides, and now has that of its corners. `TestUncertaintyCoversAZoomThatIsReportedAfterTheExposure` expects the larger figure.
+
+**Open.** A zoom that is undone between two reports, or after which the camera is silent, goes unnoticed. A drone of the sixth release scans such a photo at the narrow view's resolution.

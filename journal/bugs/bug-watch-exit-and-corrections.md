@@ -12,4 +12,6 @@ The start reads the whole ledger for that, as the journal's verification already
 
 **Tests.** `TestRestartedWatchGivesACorrectedFileANewRow`. The tests that interrupt a video expected exit 0, and now require exit 4 with its name.
 
+**The last second.** A test of this fix added a file just before Ctrl-C, which gave exit 0. The command now lists the directory once more at its end (`TestInterruptedWatchNamesAFileThatNoListingHasHad`).
+
 **Open.** A running `--watch` follows no correction. A copy of a scanned file counts as unfinished until it has been read.

@@ -33,7 +33,10 @@ type Auditor struct {
 	Reports *ReportLog
 	// Pages is that of the Submitter.
 	Pages StateStore
+	// Rescan, unless it is nil, starts the retry of a job whose result is in doubt.
+	Rescan func(ctx context.Context, doubted service.Job) error
 
+	doubts   doubtState
 	newestID job.ID
 	// openIDs holds the jobs that lack their outcome, or the delivery of their report.
 	openIDs  []job.ID
@@ -41,7 +44,7 @@ type Auditor struct {
 	failedAt time.Time
 }
 
-// CheckJobs adds the delivered reports to Reports. It returns an error if a scan has failed recently.
+// CheckJobs adds the delivered reports to Reports. It returns an error if a scan has failed recently, or is in doubt and cannot be repeated.
 func (a *Auditor) CheckJobs(ctx context.Context) error {
 	err := a.listNewJobs(ctx)
 	for range min(len(a.openIDs), maxPolledJobCount) {
@@ -53,9 +56,9 @@ func (a *Auditor) CheckJobs(ctx context.Context) error {
 		}
 	}
 	if time.Since(a.failedAt) < failureLifetime {
-		return a.failure
+		err = a.failure
 	}
-	return err
+	return errors.Join(err, a.checkDoubts(ctx))
 }
 
 func (a *Auditor) listNewJobs(ctx context.Context) error {
@@ -66,7 +69,7 @@ func (a *Auditor) listNewJobs(ctx context.Context) error {
 		switch {
 		case current.ID == a.newestID:
 			return false
-		case !strings.HasPrefix(current.IdempotencyKey, keyPrefix):
+		case a.findImageKey(ctx, current) == "":
 		case !current.State.IsFinal() || current.GetFinding() == client.FindingPeople:
 			openIDs = append(openIDs, current.ID)
 		default:
@@ -97,7 +100,10 @@ func (a *Auditor) pollJob(ctx context.Context, id job.ID) (isOpen bool, err erro
 }
 
 func (a *Auditor) logReport(ctx context.Context, reported service.Job) error {
-	jobKey := strings.TrimSuffix(reported.IdempotencyKey, retryKeySuffix)
+	jobKey := strings.TrimSuffix(a.findImageKey(ctx, reported), retryKeySuffix)
+	if jobKey == "" { // that costs at most a second report
+		return nil
+	}
 	pageKeys, err := a.Pages.LoadState(ctx, pageStatePrefix+jobKey)
 	if errors.Is(err, store.ErrCorrupt) { // that costs at most a second report
 		err = nil

@@ -25,6 +25,8 @@ const (
 	maxUndeclaredDelay = 3 * time.Second
 	// minNotableErrorM is the error from which an assumed delay makes a position unverified. It does not matter to a camera that stands still.
 	minNotableErrorM = 5
+	// maxAspectRatio is the height of the tallest thermal sensors in their widths, as with 640x512 pixels.
+	maxAspectRatio = 0.8
 
 	reasonUndeclaredDelay = "the camera's delay is unknown, and up to 3 s are assumed; set camera_mount.delay_ms"
 	reasonUnmeasuredDelay = "the delay of the autopilot's messages is unknown, and up to 3 s are assumed; let it answer TIMESYNC"
@@ -164,7 +166,7 @@ func (h *PoseHistory) FindCamera(capturedAt time.Time, maxEarlier, maxLater time
 		if other.time.After(latest.Add(maxSampleGap)) {
 			break
 		}
-		shiftM, isBounded := measureViewShift(&nearest.camera, &other.camera)
+		shiftM, isBounded := measureViewShift(&nearest.camera, &other.camera, 0)
 		if !isBounded {
 			return &thermal.Camera{Position: camera.Position}
 		}
@@ -184,7 +186,7 @@ func (h *PoseHistory) FindCamera(capturedAt time.Time, maxEarlier, maxLater time
 	return &camera
 }
 
-// coverZoom gives camera the narrowest view and the coarsest resolution among samples. It returns how far the sides of those views lie apart.
+// coverZoom gives camera the narrowest view and the coarsest resolution among samples. It returns how far the edges of those views lie apart.
 func coverZoom(camera *thermal.Camera, samples []poseSample) (shiftM float64) {
 	if camera.FocalLength == 0 {
 		return 0
@@ -197,16 +199,19 @@ func coverZoom(camera *thermal.Camera, samples []poseSample) (shiftM float64) {
 	}
 	if widest.FocalLength < camera.FocalLength {
 		camera.MinFocalLength = widest.FocalLength
-		shiftM, _ = measureViewShift(camera, &widest) // the center does not move
+		for _, down := range []float64{0, -maxAspectRatio / 2, maxAspectRatio / 2} {
+			rowShiftM, _ := measureViewShift(camera, &widest, down) // the center does not move
+			shiftM = max(shiftM, rowShiftM)
+		}
 	}
 	return shiftM
 }
 
-// measureViewShift returns how far the ground at the center of the view, or at one of its sides, lies apart in two cameras.
-// It is unbounded if only the first one looks at the ground.
-func measureViewShift(from, to *thermal.Camera) (shiftM float64, isBounded bool) {
+// measureViewShift returns how far the ground at the center or at an end of a row lies apart in two cameras. down is the row's
+// distance below the center, in frame widths. The shift is unbounded if only the first camera looks at the ground.
+func measureViewShift(from, to *thermal.Camera, down float64) (shiftM float64, isBounded bool) {
 	for _, right := range []float64{0, -0.5, 0.5} {
-		start, end := from.Locate(right, 0), to.Locate(right, 0)
+		start, end := from.Locate(right, down), to.Locate(right, down)
 		switch {
 		case start != nil && end != nil:
 			shiftM = max(shiftM, geo.Origin{Latitude: start.Latitude, Longitude: start.Longitude}.Project(end.Latitude, end.Longitude).Length())

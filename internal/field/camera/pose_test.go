@@ -139,7 +139,7 @@ func TestUncertaintyCoversAZoomThatIsReportedAfterTheExposure(t *testing.T) {
 			time.Sleep(SampleInterval)
 		}
 		require.Zero(t, history.GetPendingDelay(capturedAt))
-		expectedShiftM := 60 * (math.Tan(22.5*radiansPerDegree) - math.Tan(6*radiansPerDegree))
+		expectedShiftM := 60 * (math.Tan(22.5*radiansPerDegree) - math.Tan(6*radiansPerDegree)) * math.Hypot(640, 512) / 640 // at a corner
 		require.InDelta(t, expectedShiftM, history.FindCamera(capturedAt, 0, 0).PositionErrorM, 1)
 	})
 }

@@ -55,6 +55,8 @@ type Image struct {
 	IsTimeEstimated bool
 	// IsLagEstimated is set if MaxEarlier rests on no timestamp.
 	IsLagEstimated bool
+	// RetryOf, unless it is empty, is the ID of the image's job, whose result is in doubt.
+	RetryOf string
 }
 
 // Requester is the part of service.User that a Submitter uses.
@@ -84,12 +86,12 @@ func (s *Submitter) IsSubmitted(ctx context.Context, digest Digest) (bool, error
 }
 
 // SubmitImage returns once the image is on the drone's disk. Its job then waits out overload, isolation and restarts.
-// An image with the Digest of an earlier one is not scanned again. After an error the call can be repeated.
+// An image with the Digest of an earlier one is scanned again only with RetryOf. After an error the call can be repeated.
 func (s *Submitter) SubmitImage(ctx context.Context, image Image) error {
 	if image.Digest == (Digest{}) {
 		image.Digest = sha256.Sum256(image.File)
 	}
-	if isKnown, err := s.IsSubmitted(ctx, image.Digest); err != nil || isKnown {
+	if isKnown, err := s.IsSubmitted(ctx, image.Digest); err != nil || isKnown && image.RetryOf == "" {
 		return err
 	}
 	skippedFrames, pageKeys := s.Reports.selectPages(image)
@@ -119,6 +121,7 @@ func (s *Submitter) SubmitImage(ctx context.Context, image Image) error {
 			return executor.Prepare(ctx, kind, file, options)
 		},
 	}
+	request.RetryOf = image.RetryOf
 	_, err := s.Requester.SubmitJob(ctx, request)
 	if errors.Is(err, store.ErrCorrupt) { // the first job may be lost with its key, and a second report is better than none
 		request.IdempotencyKey += retryKeySuffix

@@ -124,6 +124,7 @@ func ScanDirectory(ctx context.Context, options batch.Options, directory, stateD
 	if err := group.Wait(); err != nil {
 		return err
 	}
+	w.submitWritten(ctx, group, nil) // it starts nothing, and lists the files that have arrived since the latest listing
 	return w.describeFailures()
 }
 

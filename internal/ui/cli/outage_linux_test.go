@@ -9,9 +9,12 @@ import (
 	"net/url"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -82,4 +85,26 @@ func TestDelayedCancellationLeavesALaterMaydayOpen(t *testing.T) {
 	cancellation := messages[0].Decode().(*client.Mayday)
 	require.True(t, cancellation.Cancel)
 	require.Equal(t, []string{messages[1].ID}, cancellation.Except)
+}
+
+func TestCancellationThatIsDelayedWithoutAnErrorLeavesALaterMaydayOpen(t *testing.T) {
+	swarm, _ := startSwarm(t)
+	runCommand(t, 0, "send", "--mayday", "--until", "queued", "Foot stuck")
+	handheld := client.New(swarm.Endpoint).GetHandheld("")
+	var later client.Message
+	var delay sync.Once
+	startProxy(t, swarm, func(writer http.ResponseWriter, request *http.Request, proxy http.Handler) {
+		delay.Do(func() {
+			time.Sleep(1100 * time.Millisecond) // a mayday within a second of the command's start counts as earlier
+			content, err := client.NewContent(client.Mayday{Text: "Buried"})
+			assert.NoError(t, err)
+			later, err = handheld.SendMessage(t.Context(), client.MessageRequest{To: []string{client.AddressAllHands}, Content: content})
+			assert.NoError(t, err)
+		})
+		proxy.ServeHTTP(writer, request)
+	})
+	runCommand(t, 0, "send", "--cancel-mayday", "--until", "queued")
+	messages, err := handheld.ListMessages(t.Context(), 1)
+	require.NoError(t, err)
+	require.Contains(t, messages[0].Decode().(*client.Mayday).Except, later.ID)
 }

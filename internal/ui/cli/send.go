@@ -84,7 +84,7 @@ func (o *sendOptions) runCommand(command *cobra.Command, arguments []string) err
 	var queued []client.Message
 	for _, request := range requests {
 		sent, err := callThroughOutage(o, command, func() (client.Message, error) {
-			if o.isMaydayCancel && o.hadOutage {
+			if o.isMaydayCancel && time.Since(startTime) > time.Second { // the client and the kernel hide an outage of several seconds
 				if err := limitCancellation(command, handheld, &request, startTime); err != nil {
 					return client.Message{}, err
 				}

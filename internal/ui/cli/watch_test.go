@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"encoding/csv"
 	"encoding/json"
@@ -9,6 +10,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -16,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/scan/batch"
 	"github.com/vuhara/swarmnet/internal/testbed/live/inprocess"
 	"github.com/vuhara/swarmnet/internal/testbed/model/synthetic"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata"
@@ -44,8 +48,20 @@ func requireUnfinished(t *testing.T, err error, directory string) {
 	require.Equal(t, 4, cli.GetExitCode(err))
 }
 
+// hasCopy reports whether another file below directory has the content of path.
+func hasCopy(t *testing.T, directory, path string) bool {
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	paths, _, err := batch.ListFiles([]string{directory})
+	require.NoError(t, err)
+	return slices.ContainsFunc(paths, func(otherPath string) bool {
+		other, err := os.ReadFile(otherPath)
+		return err == nil && otherPath != path && bytes.Equal(content, other)
+	})
+}
+
 // watchUntil runs submit --watch until it has printed count jobs. The command may fail only by naming a file whose line
-// has an error, or one that has no line, such as a copy that it has not read yet.
+// has an error, or a copy without a line, which it may not have read yet.
 func watchUntil(t *testing.T, directory string, count int, flags ...string) (jobs []client.Job) {
 	ctx, cancel := context.WithCancel(inprocess.NewContext(t))
 	defer cancel()
@@ -70,8 +86,11 @@ func watchUntil(t *testing.T, directory string, count int, flags ...string) (job
 		}
 	}
 	failures, unfinished, _ := strings.Cut(fmt.Sprint(lines.Err()), "NO RESULT yet")
-	for _, path := range printedPaths {
-		require.NotContains(t, unfinished, strconv.Quote(path))
+	for _, quoted := range regexp.MustCompile(`"[^"]*"`).FindAllString(unfinished, -1) {
+		path, err := strconv.Unquote(quoted)
+		require.NoError(t, err)
+		require.NotContains(t, printedPaths, path)
+		require.True(t, hasCopy(t, directory, path), "%s is unfinished", path)
 	}
 	if err := lines.Err(); err != nil && failures != "" {
 		require.NotEmpty(t, failedPath, "%v", err)
@@ -103,6 +122,20 @@ func TestWatchScansEachFileOnceAcrossRestarts(t *testing.T) {
 	watchUntil(t, card, 2) // the journal of another mission does not count
 	runCommand(t, cli.ExitUsage, "submit", "--watch", filepath.Join(card, "absent"))
 	runCommand(t, cli.ExitUsage, "submit")
+}
+
+func TestInterruptedWatchNamesAFileThatNoListingHasHad(t *testing.T) {
+	startSwarm(t)
+	card := t.TempDir()
+	ctx, cancel := context.WithCancel(inprocess.NewContext(t))
+	defer cancel()
+	root := newRootCommand("submit", "--watch", card)
+	root.SetOut(io.Discard)
+	root.SetErr(writerFunc(func(line []byte) (int, error) {
+		defer cancel()
+		return len(line), os.WriteFile(filepath.Join(card, "a.jpg"), sampledata.PersonImage, 0o600)
+	}))
+	requireUnfinished(t, root.ExecuteContext(ctx), card)
 }
 
 func TestTableHasARowForEveryFile(t *testing.T) {

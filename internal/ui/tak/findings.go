@@ -167,6 +167,8 @@ func (m *mapState) sendFindingChat(ctx context.Context, query incident.Query) er
 			id, text = id+"-withdrawn", "Survivor report withdrawn. "+describeScan(record)+"."
 		} else if !record.IsOpen() {
 			id, text = fmt.Sprintf("%s-dismissed-%d", id, len(record.Actions)), "Survivor report dismissed by the command post: not a person. "+describeScan(record)+"."
+		} else if count := countDismissals(record); count > 0 {
+			id = fmt.Sprintf("%s-reopened-%d", id, count)
 		}
 		if record.Batch != nil {
 			text += fmt.Sprintf(" Its batch has %d more.", record.Batch.IncidentCount-1)
@@ -180,6 +182,15 @@ func (m *mapState) sendFindingChat(ctx context.Context, query incident.Query) er
 		err = s.writeEvent(newNotice(rand.Text(), fmt.Sprintf("The chat omits news of %s without a position. The rescuer page lists every finding.", fold.FormatCount(omittedCount, "likely finding"))))
 	}
 	return err
+}
+
+func countDismissals(record *fold.Incident) (count int) {
+	for _, action := range record.Actions {
+		if action.Status == client.ResponseClosed && action.Verdict == client.VerdictNotPerson {
+			count++
+		}
+	}
+	return count
 }
 
 // convertFinding returns the marker of cluster, whose best incident is record. Only a likely one is red.
