@@ -40,8 +40,19 @@ No clock has measured the age if both drones have restarted too, or if none ever
 `TestHandheldScansAJobThatTheSwarmDoesNotAdvance`, `TestOfferThatAnEmptyReceiptHasOvertakenLeavesNoCopy`.
 `TestOverdueJobOfSilentDronesEndsOnlyOnceTheyAreRevokedOrDenyIt` replaces `TestOverdueJobIsUnknownIfNoDroneEverAnswers`, which required the bug.
 
+## Two cases that no design fixes
+
+A handheld cannot tell its own disk from an older image of it. On the image, an open job may already have an outcome, which only a drone knows.
+
+**A job that was pending at a restart ends as `unknown` if a drone that may have it stays silent for 60 s.** There are three choices. A refusal is a second outcome if that drone has the tombstone of a success.
+Waiting for its denial or revocation was built, as one condition in `tryEndRecovery`. It passed the package's tests and `TestRandomFaultTrials`, but the loss of one drone then left the job `pending` after 10 minutes, with
+two others in range. `submit` would wait with it and never scan that image, whereas it repeats an `unknown` job. So it was reverted. The job was never accepted, and `unknown` is the only answer that is both final and true.
+`TestPendingJobOfASilentDroneEndsAsUnknown` fails with that change.
+
+**A job that was open at a restart is not taken back without coverage.** Letting `CompleteLocally` end a recovering job without a link was tried. A job that had succeeded before its disk was put back then got a second outcome, and ignored its tombstone
+when coverage returned. Without a link, both histories look the same, so no timeout separates them. The swarm runs such a job again only after it has asked the drones in reach. A new submission with another key can be scanned on the handheld at once.
+`TestRecoveringJobTakesNoLocalOutcomeWithoutCoverage` fails with that change.
+
 ## Open
 
-- A job that was still pending at a restart ends as `unknown` if a drone that may have it stays silent for 60 s.
-- A job that was open at a restart is not taken back without coverage, because its disk may be an older image.
-- The revocations are in the protocol's seeded test, and not yet in `swarmnet simulate`.
+- The revocations of drones are in the protocol's seeded test, and not in the random trials of `swarmnet simulate`. That was not attempted.

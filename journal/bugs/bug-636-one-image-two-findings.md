@@ -34,4 +34,6 @@ A refusal now waits up to 1.5 s for every drone in range, which costs nothing wh
 
 - A pause of over 10 s, or one before appended data that the file does not announce (`TestKnownIssuePhotoWithLateTrailerHasAnotherDigest`). No wait is long enough, and each delays a survivor's report, so a second finding is the safer fault.
   A fix needs a second digest in reports, of the first image alone, and a fold that joins by either. Posts of the released version would then group the same events differently. That was not built.
+  One digest that ignores the late bytes was tried as a prototype on 50 real JPEG files, and rejected. That of the first image alone differs from today's for 4 of them. One that omits only unannounced data differs for 2,
+  the photos of a DJI M3T and M4T, which end with 2,476 and 1,732 such bytes. Every photo of those cameras that a released device has reported would then lose its digest's match with a rescan, without any pause.
 - The upgrade from f8f3d34d in the middle of `submit` of a video, or of a camera's video. It was not attempted. From 843f9177 on, a frame's report has a `source`, by which the post joins it.
