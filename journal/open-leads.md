@@ -40,7 +40,7 @@ Unless a line says otherwise, these come from reading the code of 843f9177, and 
 **From an independent test of the clients and connectors**
 
 - A camera's images that an exclusion has put in doubt stay `not_scanned`, without a fault (16 of 80 in one run). The auditor does not revisit a final job, and a new one needs the image's pose.
-- Damaged frames gave a second finding for one person, in two single runs.
+- A damaged frame that shows a person twice still gives a second finding, and a stream's damaged frames keep their narrow uncertainty. Both follow from a [reproduced cause](bugs/bug-camera-leads.md#damaged-frames).
 - `submit` names a live stream's gaps only at its end, and an urgent video waits for a decoder in the order of arrival.
 - Not run: mediamtx and `rtsps`, the packages for ATAK and WinTAK, mission downloads, the API's connection limits, `withdraw` beside a running `submit`, and a camera's `jobs?state=`.
 

@@ -150,6 +150,9 @@ func (m *metadata) getCamera(frame *Frame) *Camera {
 	if m.values[UnverifiedSubtitlesProperty] != "" {
 		camera.AddReason(reasonSubtitles)
 	}
+	if distanceM := m.getNumber(StaleViewProperty); distanceM > 0 {
+		camera.addPositionError(distanceM, reasonStaleView)
+	}
 	if height := m.getNumber("RelativeAltitude", "AboveGroundAltitude", "CameraPositionFLU/Z"); !math.IsNaN(height) {
 		camera.HeightM = height
 	}

@@ -20,11 +20,14 @@ const (
 	UnverifiedSubtitlesProperty = "UnverifiedSubtitles"
 	// VideoGapProperty is the XMP property of a video's frame that may not show the ground.
 	VideoGapProperty = "VideoGap"
+	// StaleViewProperty is the XMP property with the meters that the view has moved since the last whole picture of a video.
+	StaleViewProperty = "StaleViewDistance"
 
 	reasonHeading   = "the gimbal's yaw differs from the aircraft's heading, so the camera was turned or its compass is off"
 	reasonLaser     = "the laser's target is not where the camera's position and angles put it"
 	reasonFixAge    = "the time of the file's GPS fix differs from that of the exposure"
 	reasonSubtitles = "the times of the .SRT file do not show that it is of this recording; if it is of another, the position is wrong by any distance"
+	reasonStaleView = "the video is damaged, so the frame may repeat a part of an earlier picture"
 	reasonSources   = "the file's position differs from the autopilot's at the time of the file"
 )
 

@@ -104,6 +104,7 @@ type Reader struct {
 	damageEnd        time.Duration // of the errors that a clip's decoder has reported
 	integrity        streamIntegrity
 	freeze           freezeDetector
+	stale            staleView
 }
 
 // ReadFrames returns the video's duration after the last call of OnFrame. The error of a stream is never nil.
@@ -184,6 +185,7 @@ func (r *Reader) addSample(next sample) {
 		return
 	}
 	camera := r.clip.telemetry.findCapture(offset).getCamera(next.picture.Rect)
+	r.stale.addSample(camera, r.isDamaged(next, offset))
 	if r.FindCamera != nil {
 		camera = r.FindCamera(r.clock.receivedAt)
 	}
@@ -210,6 +212,9 @@ func (r *Reader) selectLatest() {
 	frame.pixelDigest = sha256.Sum256(r.latestPicture.Y)
 	captured := r.clip.telemetry.findCapture(frame.Offset)
 	captured.isUnverified = r.clip.isUnverified
+	if captured.camera != nil {
+		captured.camera.PositionErrorM = r.stale.distanceM
+	}
 	if frame.IsFrozen = r.freeze.isFrozen; frame.IsFrozen && captured.camera != nil {
 		captured.camera = &thermal.Camera{Position: captured.camera.Position}
 	}

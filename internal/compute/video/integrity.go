@@ -120,7 +120,12 @@ func (d *freezeDetector) hasSamePicture(next view, means *thumbnail) bool {
 
 // isImpaired reports whether the picture of next, at offset, may not show the ground for another reason than a freeze.
 func (r *Reader) isImpaired(next sample, offset time.Duration) bool {
-	return next.isRescaled || next.isClipped || next.followsError || r.integrity.isDamaged || offset < r.damageEnd || r.clip.isDamagedAt(offset)
+	return next.isRescaled || next.isClipped || r.isDamaged(next, offset)
+}
+
+// isDamaged reports whether the decoder may have concealed a loss in the picture of next, at offset.
+func (r *Reader) isDamaged(next sample, offset time.Duration) bool {
+	return next.followsError || r.integrity.isDamaged || offset < r.damageEnd || r.clip.isDamagedAt(offset)
 }
 
 // checkFreeze examines r.latest, whose thumbnail is means.

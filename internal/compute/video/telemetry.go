@@ -188,6 +188,9 @@ func (c capture) formatXMP(flagNames ...string) string {
 		if c.heading != "" {
 			properties += fmt.Sprintf(` d:FlightYawDegree="%s"`, c.heading)
 		}
+		if camera.PositionErrorM > 0 { // no cue states one
+			properties += fmt.Sprintf(` d:%s="%v"`, thermal.StaleViewProperty, camera.PositionErrorM)
+		}
 		if c.isUnverified {
 			properties += ` d:` + thermal.UnverifiedSubtitlesProperty + `="1"`
 		}
