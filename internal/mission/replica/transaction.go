@@ -502,7 +502,9 @@ func (t *transaction) listRelated(ids []message.ID) (related []*event.Record) {
 			}
 			if stored.IsExtension() {
 				pending = append(pending, stored.ActionID)
-				follow(getExtensionLink(stored.ActionID))
+			}
+			if stored.Kind == event.KindAction { // an extension may share no root with its action
+				follow(getExtensionLink(cmp.Or(stored.ActionID, id)))
 			}
 		case stored.Kind == event.KindPosition:
 			follow(getPositionLink(id))
