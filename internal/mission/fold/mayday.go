@@ -136,6 +136,7 @@ func (f *folder) foldMaydays(topic []*event.Record) (incidents []*Incident) {
 
 // separateClosed returns maydays as one part, or as two if some are closed and no action names those together with an open one.
 // Only a mayday outside of them has then joined the two, and a handheld that may not read it must show the same incidents.
+// Even with such an action, a closed mayday is separated if one of its readers may read no open one, and thus shows it as closed.
 func (f *folder) separateClosed(maydays []*event.Record) [][]*event.Record {
 	var closed, open []*event.Record
 	for _, mayday := range maydays {
@@ -145,19 +146,31 @@ func (f *folder) separateClosed(maydays []*event.Record) [][]*event.Record {
 			open = append(open, mayday)
 		}
 	}
-	if closed == nil || open == nil || f.namesAcross(closed, open) || f.namesAcross(open, closed) {
+	if f.namesAcross(closed, open) || f.namesAcross(open, closed) {
+		closed = slices.DeleteFunc(closed, func(mayday *event.Record) bool { return coversScopes(open, mayday) })
+	}
+	if len(closed) == 0 || open == nil {
 		return [][]*event.Record{maydays}
 	}
 	parts := make([][]*event.Record, 2)
 	for _, mayday := range maydays {
 		follows := func(later *event.Record) bool { return precedes(mayday.ID, later.ID, later.Names) }
-		if winner := f.getWinner(mayday.ID); isClosure(winner) || winner == nil && slices.ContainsFunc(closed, follows) {
+		if slices.Contains(closed, mayday) || f.getWinner(mayday.ID) == nil && slices.ContainsFunc(closed, follows) {
 			parts[0] = append(parts[0], mayday)
 		} else {
 			parts[1] = append(parts[1], mayday)
 		}
 	}
 	return parts
+}
+
+// coversScopes reports whether each scope of mayday is addressed by one of others.
+func coversScopes(others []*event.Record, mayday *event.Record) bool {
+	return !slices.ContainsFunc(mayday.Scopes, func(scope event.Scope) bool {
+		return !slices.ContainsFunc(others, func(other *event.Record) bool {
+			return slices.Contains(other.Scopes, scope) || slices.Contains(other.Scopes, event.All)
+		})
+	})
 }
 
 // separateAssignees splits each of parts in which the maydays of different assignees alternate, as after a lost disk, unless
