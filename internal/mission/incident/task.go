@@ -89,8 +89,8 @@ func (l *Log) loadTaskSteps(ctx context.Context) error {
 func (l *Log) listMarkerTasks() (tasks []*fold.Task) {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
-	for _, steps := range l.tasks.steps {
-		if task := fold.FoldMarkerTask(steps); task != nil {
+	for _, id := range slices.Sorted(maps.Keys(l.tasks.steps)) {
+		if task := fold.FoldMarkerTask(l.tasks.steps[id]); task != nil {
 			task.AssigneeAddress = l.handheld.GetRoster().ResolveAddress(task.AssigneeAddress)
 			tasks = append(tasks, task)
 		}

@@ -114,7 +114,7 @@ func TestRandomHistoriesConverge(t *testing.T) {
 	}
 }
 
-// logFailure lists the operations and the events of a failed history, because its seed may not repeat it.
+// logFailure lists the operations and the events of a failed history.
 func (h *history) logFailure() {
 	if !h.t.Failed() {
 		return
@@ -138,8 +138,9 @@ func (h *history) logFailure() {
 }
 
 func newHistory(t *testing.T, seed uint64) *history {
+	configureNode := func(p *commandPost) { p.hasStreams, p.jitter = true, newJitter(seed, p.self) }
 	h := &history{
-		mission: newMission(t), random: rand.New(rand.NewPCG(seed, 1)), jobIDs: map[mesh.NodeID][]string{}, backups: map[*commandPost]func(){}, nextID: 8, holders: map[mesh.NodeID]int{},
+		mission: newConfiguredMission(t, configureNode), random: rand.New(rand.NewPCG(seed, 1)), jobIDs: map[mesh.NodeID][]string{}, backups: map[*commandPost]func(){}, nextID: 8, holders: map[mesh.NodeID]int{},
 		loss: rand.New(rand.NewPCG(seed, 2)), received: map[mesh.NodeID]map[string]bool{}, operationIndexes: map[message.ID]int{},
 		cursorCheckers: map[*incident.Log]*cursorChecker{},
 	}
@@ -160,9 +161,6 @@ func newHistory(t *testing.T, seed uint64) *history {
 	h.enroll(roster.Contact{ID: mesh.HandheldID(4), Callsign: "h4", Team: "south"})
 	h.enroll(roster.Contact{ID: mesh.HandheldID(secondPost), Callsign: "post6", IsCommandPost: true})
 	h.enroll(roster.Contact{ID: mesh.HandheldID(7), Callsign: "h7", Team: "east"})
-	for _, p := range h.nodes {
-		p.applyChange(func() { p.hasStreams = true })
-	}
 	h.connect(h.listNodes())
 	return h
 }
@@ -231,6 +229,7 @@ func (h *history) pairAfterLostDisk(p *commandPost) {
 }
 
 func (h *history) runOperation(index int) {
+	synctest.Wait()
 	rescuer, post, anybody := h.pickNode(false), h.pickNode(true), pickItem(h.random, h.listNodes())
 	phone, secret := pickItem(h.random, []string{"", "", "", "Ana"}), fmt.Sprintf("secret-%d-", index)
 	position := getPositionEast(float64(9*h.random.IntN(12)), pickItem(h.random, []float64{2, 5, 12}))
@@ -302,6 +301,7 @@ func (h *history) runOperation(index int) {
 }
 
 func (h *history) recordSentMessages(operationIndex int) {
+	synctest.Wait()
 	for _, sent := range h.listAllSent() {
 		if _, isRecorded := h.operationIndexes[sent.ID]; !isRecorded {
 			h.operationIndexes[sent.ID] = operationIndex
@@ -378,7 +378,6 @@ func (h *history) replaceNode(lost *commandPost) {
 	h.revoke(lost.self.Index())
 	h.changeRoster(func() {
 		p := h.enroll(contact)
-		p.applyChange(func() { p.hasStreams = true })
 		if h.holders[lost.self] > 0 { // as in pairAfterLostDisk, only a callsign's first holder is paired again
 			h.holders[p.self] = h.holders[lost.self] + 1
 			p.applyChange(func() { p.phonePersonID = uint64(p.self)<<1 | 1 })
@@ -424,6 +423,7 @@ func (h *history) deliverRandomly() {
 		}
 		if sent := pickItem(h.random, pending.messages); sent.ContentType == client.ContentTypeMayday && h.random.IntN(4) == 0 {
 			pending.recipient.addDelivery(newRepeat(sent))
+			pending.recipient.waitAfterDelivery()
 		} else {
 			h.deliver(pending.messages[0], pending.recipient)
 		}

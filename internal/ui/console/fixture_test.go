@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -69,8 +70,9 @@ type commandPost struct {
 	deletedSequence uint64 // the outbox no longer lists the messages up to it
 	incarnation     mesh.Incarnation
 	clockOffset     time.Duration
-	phonePersonID   uint64 // the event.Event.PersonID of its phones
-	hasStreams      bool   // its messages have different IDs by person and channel
+	phonePersonID   uint64       // the event.Event.PersonID of its phones
+	hasStreams      bool         // its messages have different IDs by person and channel
+	jitter          []*rand.Rand // by jitterSource; nil outside a random history
 	process         *process
 	runCount        mesh.Incarnation
 	ready           []func() // run before the mutex is released
@@ -126,7 +128,7 @@ func (p *commandPost) startConsole(hasControls bool) {
 		config.Controls = p
 	}
 	Register(p, config)
-	ctx, cancel := context.WithCancel(context.Background())
+	ctx, cancel := context.WithCancel(context.WithValue(context.Background(), logContextKey{}, true))
 	var tasks sync.WaitGroup
 	tasks.Go(func() { config.Incidents.Run(ctx) })
 	started := p.process

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -32,6 +33,9 @@ type mission struct {
 	erasedIDs   map[mesh.NodeID]bool
 	erasedSent  []message.Status // they are on the drones
 	isDelivered map[deliveryKey]bool
+	deadlines   sync.Map // the instants that addJitter has returned, in Unix nanoseconds
+	// configureNode is called for each new handheld, with its mutex.
+	configureNode func(*commandPost)
 	// radio is nil while no handheld has a link. It is replaced and never modified.
 	radio         atomic.Pointer[radio]
 	isHandingOver atomic.Bool // the handhelds without a link
@@ -56,10 +60,12 @@ func runMission(t *testing.T, run func(*mission)) {
 	synctest.Test(t, func(t *testing.T) { run(newMission(t)) })
 }
 
-func newMission(t *testing.T) *mission {
+func newMission(t *testing.T) *mission { return newConfiguredMission(t, func(*commandPost) {}) }
+
+func newConfiguredMission(t *testing.T, configureNode func(*commandPost)) *mission {
 	time.Sleep(time.Until(testTime.Add(time.Hour))) // virtual time starts before testTime
 	m := &mission{t: t, nodes: map[int]*commandPost{}, clockSteps: map[mesh.NodeID]time.Duration{}, erasedIDs: map[mesh.NodeID]bool{}, isDelivered: map[deliveryKey]bool{}}
-	m.teamHistory = map[mesh.NodeID][]string{}
+	m.teamHistory, m.configureNode = map[mesh.NodeID][]string{}, configureNode
 	m.contacts = slices.DeleteFunc(newRoster(firstPost).Contacts, func(contact roster.Contact) bool { return contact.ID == mesh.HandheldID(4) })
 	for _, contact := range m.contacts {
 		m.startNode(contact.ID)
@@ -70,7 +76,11 @@ func newMission(t *testing.T) *mission {
 func (m *mission) startNode(id mesh.NodeID) *commandPost {
 	p := newHandheld(m.t, id.Index(), m.buildRoster())
 	m.nodes[id.Index()] = p
-	p.applyChange(func() { p.network = m })
+	synctest.Wait()
+	p.applyChange(func() {
+		p.network = m
+		m.configureNode(p)
+	})
 	m.restart(p)
 	return p
 }
@@ -92,6 +102,7 @@ func waitUntilIdle() {
 
 // restart keeps the disk of p, and gives it a new incarnation.
 func (m *mission) restart(p *commandPost) {
+	synctest.Wait()
 	p.stop()
 	p.applyChange(func() { p.incarnation++ })
 	p.startConsole(false)
@@ -130,7 +141,7 @@ func (m *mission) sendDatagram(origin mesh.Peer, destination mesh.NodeID, payloa
 	if !m.canReach(origin.ID, destination) {
 		return false
 	}
-	time.AfterFunc(5*time.Millisecond, func() {
+	time.AfterFunc(connected.nodes[origin.ID].addJitter(5*time.Millisecond, datagramJitter), func() {
 		if p := connected.nodes[destination]; p != nil && (m.checkDatagram == nil || !m.checkDatagram(origin.ID, destination, payload)) {
 			p.applyChange(func() {
 				if !p.process.isStopped {
@@ -259,6 +270,7 @@ func newRepeat(sent message.Status) message.Delivery {
 func (m *mission) deliver(sent message.Status, recipient *commandPost) {
 	m.isDelivered[deliveryKey{sent.ID, recipient.self}] = true
 	recipient.addDelivery(convertToDelivery(sent))
+	recipient.waitAfterDelivery()
 }
 
 // deliverMessages gives the handhelds that can reach each other all their messages, and reports whether there were any.

@@ -72,7 +72,7 @@ func (r *process) after(delay time.Duration, function func()) {
 	if delay == 0 {
 		r.p.ready = append(r.p.ready, run)
 	} else if !r.isStopped {
-		time.AfterFunc(delay, func() { r.p.applyChange(run) })
+		time.AfterFunc(r.p.addJitter(delay, timerJitter), func() { r.p.applyChange(run) })
 	}
 }
 
@@ -279,6 +279,9 @@ func callReplica[T any](ctx context.Context, p *commandPost, start func(r *repli
 	}
 	results := make(chan result, 1)
 	p.applyChange(func() { start(p.process.replica, func(value T, err error) { results <- result{value, err} }) })
+	if len(results) > 0 { // a select would choose at random between it and the end of ctx
+		ctx = context.WithoutCancel(ctx)
+	}
 	select {
 	case done := <-results:
 		return done.value, done.err
@@ -305,6 +308,7 @@ func (p *commandPost) FlushEvents(ctx context.Context) error {
 
 func (p *commandPost) ReadEvents(ctx context.Context, ids []message.ID) ([]*event.Record, error) {
 	time.Sleep(p.readDelay)
+	p.delayRefold(ctx)
 	records, err := callReplica(ctx, p, func(r *replica.Replica, done func([]*event.Record, error)) { r.ReadRelated(ids, done) })
 	unlock := p.lockState()
 	delay := time.Duration(len(records)) * p.recordReadDelay

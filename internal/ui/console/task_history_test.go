@@ -81,6 +81,7 @@ func (h *history) isSuccess(err error) bool {
 }
 
 func (h *history) runTaskOperation(index int) {
+	synctest.Wait()
 	ctx, post, rescuer, kind := h.t.Context(), h.pickNode(true), h.pickNode(false), h.random.IntN(100)
 	h.trace = append(h.trace, fmt.Sprintf("%03d task kind=%d rescuer=%s post=%s", index, kind, rescuer.self, post.self))
 	subjects := slices.DeleteFunc(listAllIncidents(post, ""), func(record *fold.Incident) bool {
