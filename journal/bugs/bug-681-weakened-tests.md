@@ -25,6 +25,7 @@ Seed 184 has neither a mass mayday nor an `unknown` job, and shows two copies 15
 ## Row 21
 
 The goodput test has its case with hidden senders again, and `TestUploadsAreOverheardOnRealProcesses` runs the launcher with overhearing.
+The two tests of a shared air drain for 5 s again, and each passed 20 runs at a load of about 90.
 Three tests keep `disable_overhearing`. With overhearing, their near drones share one access channel by design, so only their count of four channels fails, and one of them divides those channels between two hosts.
 The simulator's Wi-Fi trials kill drones with overhearing.
 

@@ -12,7 +12,7 @@ took itself for one of the first pair. It lacks the receipts until its source re
 
 **Fix.** `custody.Copy.IsLaterCopy` makes such an offer stale. **Cost:** a handheld's first start labels a few more of the messages that have waited for it.
 
-**Test.** `message.TestRepeatFromARepairedCopyIsLabelledWithoutEvidenceOfTheLoss` failed without the fix.
+**Test.** `message.TestRepeatFromARepairedCopyIsLabelledWithoutEvidenceOfTheLoss` failed without the fix. One further run of the finder's seed on real processes broke no rule.
 
 **Open.** The mark is not stored, so a later copy that is read from disk counts as a first one again. The finder's own record was gone, so its four examples, messages from a handheld to its own persons, were not traced.
 

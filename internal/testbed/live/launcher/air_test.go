@@ -93,7 +93,7 @@ func checkSharedAir(t *testing.T, airHostCount int) (directories []string) {
 	var hosts errgroup.Group
 	for index := range cluster.Hosts {
 		config := newWiFiConfig(t, separateChannels+"events: [{at_s: 0, kind: isolate, drone: {group: fleet, index: 3}, for_s: 60}, {at_s: 0, kind: handhelds_offline, group: team, for_s: 1.5}]")
-		config.Cluster, config.DrainLimit = cluster, 15*time.Second
+		config.Cluster, config.DrainLimit = cluster, 5*time.Second
 		config.Cluster.Index, directories = index, append(directories, config.OutputDirectory)
 		hosts.Go(func() error { return Bench(t.Context(), config) })
 	}
