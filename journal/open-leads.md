@@ -39,10 +39,14 @@ Unless a line says otherwise, these come from reading the code of 843f9177, and 
 
 **From an independent test of the clients and connectors**
 
-- A camera's images that an exclusion has put in doubt stay `not_scanned`, without a fault (16 of 80 in one run). The auditor does not revisit a final job, and a new one needs the image's pose.
 - A damaged frame that shows a person twice still gives a second finding, and a stream's damaged frames keep their narrow uncertainty. Both follow from a [reproduced cause](bugs/bug-camera-leads.md#damaged-frames).
 - `submit` names a live stream's gaps only at its end, and an urgent video waits for a decoder in the order of arrival.
-- Not run: mediamtx and `rtsps`, the packages for ATAK and WinTAK, mission downloads, the API's connection limits, `withdraw` beside a running `submit`, and a camera's `jobs?state=`.
+- Nothing scans a doubted result with detections again, although it may lack people, nor a camera's doubted frame.
+- After a stall, frames with an uncertainty of 79 m and a real error of 47 m still marked `weak` ground, and one person became 2 or 3 findings.
+- An acknowledged finding of 25% that a sighting of 99% joins stays acknowledged, and sounds no chime.
+- The shift report and the CSV export list an expired TAK marker like a current one, and the task of a reopened finding had lost its instruction (seen once).
+- A later [check of these fixes](check-of-client-and-camera-fixes.md#leads) has further leads.
+- Not run: phones over HTTPS, the packages for ATAK and WinTAK, mission downloads, the API's connection limits, `withdraw` beside a running `submit`, and a camera's `jobs?state=`.
 
 **From an independent test of the operator's tools**
 
