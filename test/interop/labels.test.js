@@ -29,7 +29,7 @@ test("counts an image that is uploaded after its batch was withdrawn as withdraw
     for (const [key, value] of Object.entries(name === "held3.jpg" ? { scan_on: "swarm", deadline: "1ms" } : { allow_late: "true" })) url.searchParams.set(key, value);
     await route.continue({ url: url.href });
   });
-  await page.setInputFiles("#scan-files", ["first", "second", "held1", "held2", "held3", "last"].map((name, index) => createAerialImage(`${name}.jpg`, position.latitude + index * 1e-2, 40, position.longitude)));
+  await page.setInputFiles("#scan-files", ["first", "second", "held1", "held2", "held3", "last"].map((name, index) => createAerialImage(`${name}.jpg`, position.latitude + (index + 1) * 1e-2, 40, position.longitude)));
   await expectText(page, "2 with people");
   await pressButton(page, "Latest batch");
   await pressAndConfirm(page, "Withdraw all");
@@ -105,15 +105,16 @@ test("draws one label for maydays at one spot", async () => {
   for (const handheld of ["h11", "h13", "h14", "h15"]) await swarm.sendMayday(handheld, ["all"], { text: "Aftershock", position });
   const post = await openConsole(swarm);
   await expectText(post, "4 new maydays");
-  const labels = await post.evaluate(async () => {
+  // The map has no size before its first frame.
+  const labels = await waitUntil("the map labels a mayday", () => post.evaluate(async () => {
     const [{ map }, context, texts] = [await import("/console/map.js"), document.getElementById("map").getContext("2d"), []];
     const { fillText } = context;
     context.fillText = (text, ...position) => texts.push(text) && fillText.call(context, text, ...position);
     map.drawLayers(context);
     delete context.fillText;
-    return texts.filter((text) => text.startsWith("MAYDAY"));
-  });
-  assert.match(labels.join(), /^MAYDAY h1\d and 3 more$/);
+    return texts.filter((text) => text.startsWith("MAYDAY")).join();
+  }));
+  assert.match(labels, /^MAYDAY h1\d and 3 more$/);
 });
 
 test("names the phones that are not connected among the console's alerts", async () => {

@@ -20,6 +20,7 @@ async function openPageWithBanners(handheld) {
   const { id } = await swarm.awaitIncident(`q=Trapped${handheld}x`);
   for (const text of ["We have your position, and look for a team", "Stay where you are"]) await swarm.request("/v1/console/responses", { incident: id, status: "acknowledged", text });
   await swarm.sendMayday("h9", ["all"], { text: "Aftershock", position });
+  await swarm.awaitIncident("q=Aftershock"); // afterEach closes only what the command post has
   await swarm.deliverMessage("h10", { to: [handheld], text: "Gas leak at the market", urgent: true });
   for (const text of ["MAYDAY h9", "Urgent from h10"]) await expectText(page.locator("#other-banners"), text);
   await expectText(page.locator("#own-mayday"), "Stay where you are");

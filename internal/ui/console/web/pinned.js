@@ -4,6 +4,7 @@ import { setAlarms } from "/assets/alarm.js";
 import { createNode, getElement, render } from "/assets/dom.js";
 import { dismissEndings, getEndingKey, listEndings } from "/assets/endings.js";
 import { formatCount, formatPosition, formatStatus, joinParts } from "/assets/format.js";
+import { getMarkerAlarmID } from "/assets/hazards.js";
 import { INCIDENT_KINDS } from "/assets/map-style.js";
 import { onChange, scheduleRender } from "/assets/state.js";
 import { describeTask } from "/assets/task-state.js";
@@ -29,6 +30,8 @@ const firstAlarmIDs = {};
 let silencedIDs = new Set();
 /** @type {Set<string>} the keys of the listed endings whose cards were on the screen */
 const seenEndingKeys = new Set();
+/** @type {Map<string, number>} when each pinned marker last entered the pinned area, by its ID */
+let markerPinTimes = new Map();
 let hasSilencedLoss = false;
 let findingAlarm = { cursor: 0, raisedAt: -Infinity };
 
@@ -38,8 +41,8 @@ export function rewindFindingAlarm(cursor) {
   if (cursor < findingAlarm.cursor) findingAlarm = { cursor, raisedAt: performance.now() };
 }
 
-/** The ID changes with each repeated mayday, but not with a marker that TAK repeats. @param {Incident} incident */
-const getAlarmID = (incident) => (incident.marker ? undefined : incident.message_ids?.at(-1)) ?? incident.id;
+/** The ID changes with each repeated mayday, and with a marker that is pinned again. @param {Incident} incident */
+const getAlarmID = (incident) => (incident.marker ? `${markerPinTimes.get(incident.id)} ${getMarkerAlarmID(incident)}` : incident.message_ids?.at(-1) ?? incident.id);
 
 /** @param {Incident} incident */
 function createHandledCard(incident) {
@@ -107,6 +110,7 @@ function silenceLoss() {
 
 function renderPinned() {
   const { pinned = [], omitted_message_count: omittedCount = 0, likely_cursor: likelyCursor = 0, likely_count: likelyCount = 0 } = swarm.view ?? {};
+  markerPinTimes = new Map(pinned.filter(({ marker }) => marker).map(({ id }) => [id, markerPinTimes.get(id) ?? performance.now()]));
   const [unacknowledged, handled] = [pinned.filter(({ status }) => status === "new"), pinned.filter(({ status }) => status !== "new")];
   const [maydays, messages] = [true, false].map((isMayday) => unacknowledged.filter(({ kind }) => (kind === "mayday") === isMayday));
   const endings = [...listEndings("mayday"), ...listEndings("survivor")];

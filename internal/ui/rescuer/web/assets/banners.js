@@ -7,7 +7,7 @@ import { formatContent, getDeliveryAddress, listUnread } from "./conversations.j
 import { createNode, getElement, render } from "./dom.js";
 import { dismissEndings, listEndings } from "./endings.js";
 import { formatCaution, formatCount, formatName, formatPosition, formatStatus, formatTime, joinParts } from "./format.js";
-import { formatMarkerTitle } from "./hazards.js";
+import { formatMarkerTitle, getMarkerAlarmID } from "./hazards.js";
 import { getEndState, isOpen, isOwnAssignee, isOwnAssignment, log } from "./incidents.js";
 import { listUnconfirmedWithdrawals } from "./jobs.js";
 import { getDirection } from "./location.js";
@@ -155,7 +155,7 @@ function listNotices() {
     id: delivery.id, title: `Urgent from ${formatName(delivery.from)}`, text: joinParts(formatCaution(delivery), formatContent(delivery)), open: () => openConversation(getDeliveryAddress(delivery)),
   }));
   const casevacs = (log.alerts?.casevacs ?? []).map((incident) => ({
-    id: incident.id, title: `${formatMarkerTitle(incident)} from ${formatName(incident)}`, text: incident.text?.replaceAll("\n", " · "), open: () => revealAlert(incident.id),
+    id: getMarkerAlarmID(incident), title: `${formatMarkerTitle(incident)} from ${formatName(incident)}`, text: incident.text?.replaceAll("\n", " · "), open: () => revealAlert(incident.id),
   })).filter(isUnseen);
   const answers = (log.alerts?.answered ?? []).filter((incident) => !isOutdatedAnswer(incident)).map(describeAnswer).filter(isUnseen)
     .sort((a, b) => Number(a.isMinor ?? false) - Number(b.isMinor ?? false));

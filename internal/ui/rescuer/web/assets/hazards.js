@@ -21,6 +21,8 @@ const TAK_STYLE = { cot_type: "b-m-p-s-m", color: "-256", icon: "COT_MAPPING_SPO
 export const isHazard = ({ id }) => id.startsWith(INCIDENT_PREFIX + UID_PREFIX);
 /** Returns the kind and the name of a marker. A hazard's name has its kind. @param {Incident} incident */
 export const formatMarkerTitle = (incident) => `${isHazard(incident) ? "" : incident.marker?.cot_type === CASEVAC_TYPE ? "CASEVAC " : "Marker "}${incident.name ?? ""}`;
+/** The ID changes with the remarks, which hold the lines of a CASEVAC request, but not with a marker that TAK repeats. @param {Incident} incident */
+export const getMarkerAlarmID = ({ id, text = "" }) => `${id} ${text}`;
 /** @param {Message} message */
 const isHazardMessage = ({ content_type: contentType, data }) => contentType === MARKER && String(data?.uid).startsWith(UID_PREFIX);
 /** Returns the hazards and removals that only this browser has. */
