@@ -113,6 +113,8 @@ func (r *Result) validateExternal() error {
 		if isEmpty := len(r.Detections) == 0; isEmpty != (r.Verdict == VerdictNobodyFound) {
 			r.AddWarning(fmt.Sprintf("the job kind gave the verdict %s with %d detections", r.Verdict, len(r.Detections)))
 			r.Verdict, r.Footprints = getVerdict(KindPerson, len(r.Detections), true), nil
+		} else if isEmpty && r.ResolutionM <= 0 {
+			r.Footprints = nil // RequireKnownResolution makes it inconclusive
 		}
 	case VerdictHotSpotsFound, VerdictNoHotSpots, VerdictNotThermal, VerdictBlank, VerdictInconclusive:
 		r.Footprints = nil

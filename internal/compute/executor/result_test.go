@@ -42,3 +42,11 @@ func TestNobodyFoundNeedsAKnownResolution(t *testing.T) {
 		}
 	}
 }
+
+func TestExternalNobodyAtAnUnknownResolutionSearchesNoGround(t *testing.T) {
+	for fields, expectedCount := range map[string]int{``: 0, `"resolution_m":0.1,`: 1} {
+		result, err := ParseResult("external", []byte(`{`+fields+`"verdict":"nobody_found","detections":[],"footprints":[{"quality":"good","outline":[]}]}`))
+		require.NoError(t, err)
+		require.Len(t, result.Footprints, expectedCount, fields)
+	}
+}
