@@ -250,6 +250,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Check of the fixes for group keys, closures, pairing, dropped frames and imports](check-of-key-import-and-pairing-fixes.md)
 - [Check of the fixes for the pages and "Scans on time"](check-of-page-and-telemetry-fixes.md)
 - [Check of the fixes for moves of markers, adopted actions, rescans and CASEVAC requests](check-of-move-and-adoption-fixes.md)
+- [Check of the fixes for jobs, scans and the directory](check-of-job-and-directory-fixes.md)
 - [What the fixes of format 6 cost at the peak load](cost-of-the-bug-fixes.md)
 
 ## Bugs
@@ -616,3 +617,6 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [A phone that was paired again had no alert for its mayday](bugs/bug-paired-again-phone-lacks-its-mayday.md)
 - [With `access_peers`, an enrolled handheld never found a gateway](bugs/bug-enrolled-handheld-misses-a-listed-gateway.md)
 - [A restored mission directory gives a spare's ID to another device](bugs/bug-restored-directory-reuses-an-id.md)
+- [A repaired copy cleared a job's `late` flag](bugs/bug-repaired-copy-clears-late.md)
+- [The upgrade step for files without a height accepted doubted scans](bugs/bug-doubted-scan-keeps-resolution-warning.md)
+- [An inconclusive external scan marked its ground as searched](bugs/bug-inconclusive-external-scan-clears-ground.md)
