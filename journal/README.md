@@ -248,6 +248,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Check of the fixes for TAK, arming, quotas and failed loads](check-of-tak-arming-and-quota-fixes.md)
 - [Check of the fixes for statuses, markers, tasks and exports](check-of-status-and-marker-fixes.md)
 - [Check of the fixes for group keys, closures, pairing, dropped frames and imports](check-of-key-import-and-pairing-fixes.md)
+- [Check of the fixes for flags, gaps and backlogs](check-of-flags-and-backlog-fixes.md)
 - [Check of the fixes for the pages and "Scans on time"](check-of-page-and-telemetry-fixes.md)
 - [Check of the fixes for moves of markers, adopted actions, rescans and CASEVAC requests](check-of-move-and-adoption-fixes.md)
 - [Check of the fixes for jobs, scans and the directory](check-of-job-and-directory-fixes.md)

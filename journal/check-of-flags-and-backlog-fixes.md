@@ -37,7 +37,7 @@ One rescuer sends a mayday every second. Its delay runs from the `POST` until th
 ## Real images and a late post
 
 `swarmnet submit --allow-late` took a directory of 58 thermal images from the validation set in 8 s, on three drones. One enrolled post then started for the first time, and another was enrolled and started.
-Within 1 s both had the 29 likely findings of the post that had been on, and a `likely_cursor`, for which the console sounds. A second directory of 15 images raised that cursor on both, with 38 findings. No browser ran.
+About 1.5 s after the second start, both had the 29 likely findings of the post that had been on, and a `likely_cursor`, for which the console sounds. A second directory of 15 images raised that cursor on both, with 38 findings. No browser ran.
 
 ## What held
 
