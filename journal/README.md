@@ -248,6 +248,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Check of the fixes for TAK, arming, quotas and failed loads](check-of-tak-arming-and-quota-fixes.md)
 - [Check of the fixes for statuses, markers, tasks and exports](check-of-status-and-marker-fixes.md)
 - [Check of the fixes for group keys, closures, pairing, dropped frames and imports](check-of-key-import-and-pairing-fixes.md)
+- [Check of the fixes for `send`, `--watch`, zooms, restores and TAK's dismissals](check-of-client-and-camera-fixes.md)
 - [Check of the fixes for flags, gaps and backlogs](check-of-flags-and-backlog-fixes.md)
 - [Check of the fixes for the pages and "Scans on time"](check-of-page-and-telemetry-fixes.md)
 - [Check of the fixes for moves of markers, adopted actions, rescans and CASEVAC requests](check-of-move-and-adoption-fixes.md)
@@ -621,3 +622,12 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [A repaired copy cleared a job's `late` flag](bugs/bug-repaired-copy-clears-late.md)
 - [The upgrade step for files without a height accepted doubted scans](bugs/bug-doubted-scan-keeps-resolution-warning.md)
 - [An inconclusive external scan marked its ground as searched](bugs/bug-inconclusive-external-scan-clears-ground.md)
+- [`submit` cleared a video although a frame was corrected during its scan](bugs/bug-correction-during-a-video.md)
+- [An extrapolated position lacked its age in the uncertainty](bugs/bug-extrapolated-position.md)
+- [`send` gave up a mayday in a link outage, and its delayed cancellation ended a later one](bugs/bug-mayday-command-in-an-outage.md)
+- [A video that was stopped after a restart omitted the person whom it had reported](bugs/bug-stopped-video-omits-person.md)
+- [The last TAK chat before a restart lost its "delivered" mark](bugs/bug-tak-mark-lost-in-restart.md)
+- [TAK never learned that the post had dismissed a finding without a position](bugs/bug-tak-misses-dismissal.md)
+- [`--watch` exited with 0 beside an unscanned file, and repeated a corrected row](bugs/bug-watch-exit-and-corrections.md)
+- [After a restore, a withdrawal and a repeated scan did not meet](bugs/bug-withdrawal-across-a-restore.md)
+- [A camera's doubted images stayed unscanned without a fault](bugs/bug-camera-doubted-images.md)
