@@ -613,6 +613,7 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [682: Promises were narrowed, and the documents contradicted each other](bugs/bug-682-contradicting-promises.md)
 - [A handheld withheld a new group key from its drone for up to 30 s](bugs/bug-overheard-key-is-withheld.md)
 - [A recording without three H.264 frames read "no person detected"](bugs/bug-video-dropped-frames-in-a-file.md)
+- [Leads that could hide a person from a camera](bugs/bug-camera-leads.md)
 - [A new person's callsign took the address of a revoked handheld](bugs/bug-callsign-takes-a-revoked-id.md)
 - [With the default settings, a frozen stream cleared ground](bugs/bug-frozen-stream-with-an-unknown-delay.md)
 - [Large closures hid a new mayday from the console](bugs/bug-closures-hide-a-mayday.md)
