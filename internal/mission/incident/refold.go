@@ -99,6 +99,11 @@ func (l *Log) refoldTeamDependents(ctx context.Context) error {
 		return nil
 	}
 	l.writeChanges(ctx)
+	for _, key := range slices.Sorted(maps.Keys(l.unwritten)) { // after a failed write
+		if id, isDependent := strings.CutPrefix(key, teamDependentPrefix); isDependent {
+			r.request(event.ParseIDs(id)...)
+		}
+	}
 	err := l.handheld.VisitRecords(ctx, teamDependentPrefix, func(stored service.Record) error {
 		r.request(event.ParseIDs(strings.TrimPrefix(stored.Key, teamDependentPrefix))...)
 		return checkReadable(stored)

@@ -205,3 +205,18 @@ func TestReadersFollowAMoveAndItsReversalOnAFullDisk(t *testing.T) {
 		require.Empty(t, listAllIncidents(p, "Ana"))
 	})
 }
+
+func TestReadersOfAnUnwrittenIncidentFollowAMove(t *testing.T) {
+	runMission(t, func(m *mission) {
+		p := m.nodes[3]
+		m.moveRescuer(3, "east")
+		m.deliverAll()
+		p.applyChange(func() { p.writeErr = store.ErrFull })
+		id := m.send(m.nodes[1], "", client.Mayday{Text: privateText}, client.AddressCommandPost, "Ben@h3")
+		m.deliverAll()
+		m.assignWithText(id, "team:east", "")
+		require.Len(t, listAllIncidents(p, "Ana"), 1)
+		m.moveRescuer(3, "south")
+		require.Empty(t, listAllIncidents(p, "Ana"))
+	})
+}
