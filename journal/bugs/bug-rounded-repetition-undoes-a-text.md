@@ -6,7 +6,8 @@
 
 **Cause.** The gateway writes seven decimals, and the dragged position had twelve. `IsSameMarker` compared exactly, so the repetition counted as a change and took the highest clock.
 
-**Fix.** `Move.HasSameGeometry`, which `IsSameMarker` now uses, allows 10⁻⁷ degrees. It also ignores the uncertainty and a sector's label position, which TAK does not return.
+**Fix.** `Move.HasSameGeometry`, which `IsSameMarker` now uses, allows 10⁻⁷ degrees. It also ignores what TAK does not return: a sector's label position, and an uncertainty that only one side has.
+Ignoring every uncertainty left other readers with the old one, which failed 5 of 387 random histories (`TestChangedUncertaintyReachesEveryReader`).
 
 **Cost.** An edit that changes only those counts as a repetition: it applies, but the shift log has no row for it.
 

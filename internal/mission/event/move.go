@@ -40,13 +40,18 @@ func isSameCoordinate(first, second [2]float64) bool {
 	return max(math.Abs(first[0]-second[0]), math.Abs(first[1]-second[1])) <= coordinateToleranceDegrees
 }
 
-// HasSameGeometry compares the outlines, or else the positions. It ignores what TAK does not return: the uncertainty and a sector's position.
+// HasSameGeometry compares the outlines, or else the positions. It ignores what TAK does not return: a sector's position,
+// and an uncertainty that only one of the two has.
 func (m Move) HasSameGeometry(other Move) bool {
 	if len(m.Outline)+len(other.Outline) > 0 {
 		return slices.EqualFunc(m.Outline, other.Outline, isSameCoordinate)
 	}
 	first, second := m.Position, other.Position
-	return first == second || first != nil && second != nil && isSameCoordinate([2]float64{first.Longitude, first.Latitude}, [2]float64{second.Longitude, second.Latitude})
+	if first == nil || second == nil {
+		return first == second
+	}
+	isSameUncertainty := first.UncertaintyM == second.UncertaintyM || first.UncertaintyM == 0 || second.UncertaintyM == 0
+	return isSameUncertainty && isSameCoordinate([2]float64{first.Longitude, first.Latitude}, [2]float64{second.Longitude, second.Latitude})
 }
 
 // SplitMoves takes events of a marker's topic in ascending order. It returns the edits, and the latest KindMove that has a position or nil.

@@ -172,3 +172,16 @@ func TestRoundedRepetitionOfAMovedMarkerUndoesNoEdit(t *testing.T) {
 		m.requireMarker(m.nodes[0], "morphine 5 mg", 500)
 	})
 }
+
+func TestChangedUncertaintyReachesEveryReader(t *testing.T) {
+	runMission(t, func(m *mission) {
+		m.send(m.nodes[0], "", client.Marker{UID: "a", Remarks: "open", Position: getPositionEast(100, 5)}, allHands)
+		m.deliverAll()
+		m.send(m.nodes[0], "", client.Marker{UID: "a", Remarks: "morphine", Position: getPositionEast(100, 5)}, "h1")
+		m.deliverAll()
+		m.send(m.nodes[1], "", client.Marker{UID: "a", Remarks: "morphine 5 mg", Position: getPositionEast(100, 50)})
+		m.deliverAll()
+		shown := m.nodes[3].listIncidents("")[0]
+		require.Equal(m.t, []any{"open", getPositionEast(100, 50)}, []any{shown.Text, shown.Position})
+	})
+}
