@@ -93,7 +93,7 @@ func ListTeamDependents(view Viewpoint, records []*event.Record) (ids []message.
 		return record != nil && slices.ContainsFunc(moved.listReaderScopes(record), isTeamScope) && (unassigned.listReaders(record) != nil || moved.listReaders(record) != nil)
 	}
 	for _, root := range records {
-		if (!root.Has(event.Status) && root.Kind != event.KindPosition || hasAnswer(root)) && isDependent(root) {
+		if (!root.Has(event.Status) && root.Kind != event.KindPosition || root.Kind == event.KindMarker || hasAnswer(root)) && isDependent(root) {
 			ids = append(ids, root.ID)
 		}
 	}

@@ -215,8 +215,21 @@ func TestReadersOfAnUnwrittenIncidentFollowAMove(t *testing.T) {
 		id := m.send(m.nodes[1], "", client.Mayday{Text: privateText}, client.AddressCommandPost, "Ben@h3")
 		m.deliverAll()
 		m.assignWithText(id, "team:east", "")
-		require.Len(t, listAllIncidents(p, "Ana"), 1)
+		require.Len(m.t, listAllIncidents(p, "Ana"), 1)
 		m.moveRescuer(3, "south")
-		require.Empty(t, listAllIncidents(p, "Ana"))
+		require.Empty(m.t, listAllIncidents(p, "Ana"))
+	})
+}
+
+func TestReadersOfAMarkersDeletionFollowAMove(t *testing.T) {
+	runMission(t, func(m *mission) {
+		p := m.nodes[3]
+		m.send(m.nodes[1], "", client.Marker{UID: "store", Position: getPositionEast(10, 0)}, "Ana@h3")
+		m.deliverAll()
+		m.send(m.nodes[1], "", client.Marker{UID: "store", Deleted: true})
+		m.deliverAll()
+		require.Empty(m.t, listAllIncidents(p, ""))
+		m.moveRescuer(3, "north")
+		require.Len(m.t, listAllIncidents(p, ""), 1)
 	})
 }
