@@ -132,6 +132,7 @@ func (r *refold) addNeighbors(isFirst bool) error {
 	if isFirst {
 		changed = r.current
 	}
+	changed = slices.Concat(changed, r.listRescansOfClosedImages(changed))
 	var keys []string
 	for _, record := range slices.Concat(changed, removed) {
 		base := search{earliestMS: getEarliestChange(r.previous[record.ID], record), isClosed: record.Status == client.ResponseClosed}
@@ -174,6 +175,26 @@ func (r *refold) addNeighbors(isFirst bool) error {
 		}
 	}
 	return r.addIncidents(ids, true)
+}
+
+// listRescansOfClosedImages returns the other current findings with an image of one of changed that has ever been closed.
+// The closure defers their sightings in the fold, which can change what they accept and leave their records as they are.
+func (r *refold) listRescansOfClosedImages(changed []*fold.Incident) (rescans []*fold.Incident) {
+	isChanged, isClosedImage := map[string]bool{}, map[string]bool{}
+	for _, record := range changed {
+		isChanged[record.ID] = true
+		if slices.ContainsFunc(record.Actions, func(taken fold.Action) bool { return taken.Status == client.ResponseClosed }) {
+			for _, seen := range record.Sightings {
+				isClosedImage[seen.ImageDigest] = seen.ImageDigest != ""
+			}
+		}
+	}
+	for _, record := range r.current {
+		if !isChanged[record.ID] && slices.ContainsFunc(record.Sightings, func(seen fold.Sighting) bool { return isClosedImage[seen.ImageDigest] }) {
+			rescans = append(rescans, record)
+		}
+	}
+	return rescans
 }
 
 func (r *refold) readCells(keys []string) error {

@@ -323,7 +323,8 @@ func (t *transaction) indexEvent(stored *storedEvent) (isChanged bool) {
 	if stored.PositionID != (message.ID{}) {
 		isChanged = t.addLink(getPositionLink(stored.PositionID), &stored.Event) || isChanged
 	}
-	if stored.IsExtension() && !stored.Has(event.Batch) {
+	isLinkedUpdate := stored.Kind == event.KindUpdate && stored.ActionID != message.ID{} && stored.PositionID == message.ID{} // that of a finding has no position event
+	if (stored.IsExtension() || isLinkedUpdate) && !stored.Has(event.Batch) {
 		isChanged = t.addLink(getExtensionLink(stored.ActionID), &stored.Event) || isChanged
 	}
 	t.listImportedAction(stored)
@@ -360,7 +361,7 @@ func (t *transaction) indexEvent(stored *storedEvent) (isChanged bool) {
 // getPositionLink names the list of the status events that refer to the position event id.
 func getPositionLink(id message.ID) string { return "at/" + id.String() }
 
-// getExtensionLink names the list of the extensions of the action id. Their sightings are one finding, also on a handheld that lacks that action.
+// getExtensionLink names the list of the extensions and updates of the action id. Their sightings are one finding, also on a handheld that lacks that action.
 func getExtensionLink(id message.ID) string { return "extends/" + id.String() }
 
 // concerns takes two events of one topic.
@@ -503,7 +504,7 @@ func (t *transaction) listRelated(ids []message.ID) (related []*event.Record) {
 			if stored.IsExtension() {
 				pending = append(pending, stored.ActionID)
 			}
-			if stored.Kind == event.KindAction { // an extension may share no root with its action
+			if stored.IsDecision() { // an extension may share no root with its action, or with an update
 				follow(getExtensionLink(cmp.Or(stored.ActionID, id)))
 			}
 		case stored.Kind == event.KindPosition:
