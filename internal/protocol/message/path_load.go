@@ -154,7 +154,9 @@ func (w *flowWindow) getPathChange(now time.Duration) float64 {
 		change = fastGain * (1 - load)
 	}
 	if relativeSize := w.getIdleLimit() / maxIdleWindow; w.isNarrow { // it collapses before far receipts return
-		change = min(change, relativeSize*max(1-load, 0))
+		// Growth is proportional to the size, so a window near the idle one would starve beside large ones on paths with spare load.
+		spare := max(1-load, 0)
+		change = min(change, relativeSize*spare*(1+2*spare*min(w.getIdleLimit()/w.limit, 1)))
 	}
 	return max(change, -maxDecrease, min(w.getIdleLimit()-w.limit, 0))
 }
