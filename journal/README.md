@@ -632,3 +632,4 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [`--watch` exited with 0 beside an unscanned file, and repeated a corrected row](bugs/bug-watch-exit-and-corrections.md)
 - [After a restore, a withdrawal and a repeated scan did not meet](bugs/bug-withdrawal-across-a-restore.md)
 - [A camera's doubted images stayed unscanned without a fault](bugs/bug-camera-doubted-images.md)
+- [A small flow window stayed small on a narrow mesh](bugs/bug-small-window-starves-on-a-narrow-mesh.md)

@@ -82,6 +82,7 @@ Unless a line says otherwise, these come from reading the code of 843f9177, and 
 - Recovery seed 13188 [relapses a minute after it has recovered](recovery-search.md), which may be another stable state.
 - No independent test has tried the new flow window, the key broadcast, the failure reports, the later refusal or the yielding repeats. A busy host [checks only a fifth of its scans](bugs/bug-673-processor-time.md).
 - Nobody has timed the revocation of a drone at the peak load, or run the key broadcast beside 843f9177.
+- A picture had one copy 5 s after a drone was lost, in Wi-Fi seed 457010 of 843f9177. That seed now passes, and its cause was never found.
 
 ## Weak tests
 
@@ -91,7 +92,6 @@ An audit of 843f9177 found these. [Bug 681](bugs/bug-681-weakened-tests.md) has 
 |---|---|---|
 | Wi-Fi trials | `go test` runs 7 seeds, and about 1 in 300 fails. Four failing seeds were removed from `simulations.txt` | Late copies, and backlogs on Europe's channels |
 | `.ci/run` | It runs 19 of 67 field trials, and the upgrade tests skip without Git history | Regressions in upgrades and stalls |
-| `test/known_issues/run` | It succeeds if a test passes, and takes any violation as the expected one. The link's seed 6084 passes | A new loss on a listed seed |
 
 ## Tests that failed now and then
 

@@ -13,9 +13,9 @@
 | 20 | A rollback removed both time limits of P4 | **Restored.** They apply once a drone could answer (`checker.couldDroneAnswer`) |
 | 21 | No hidden senders in the goodput test; the launcher's air tests without overhearing, and with a longer drain | **Restored**, apart from the tests that count channels; see below |
 | 22 | A backlog's share of 3%, receipts over 12 drones, and a further finding at a replacement | **One fixed, two known issues** with strict tests; see below |
-| 23 | CI accepts the status 1 of `bench`, and `--safety` drops whole rules | See `.ci/run` and the [weak tests](../open-leads.md#weak-tests) |
+| 23 | CI accepts the status 1 of `bench`, and `--safety` drops whole rules | **Restored** in `check --safety`, which drops only time limits |
 | 24 | CI omits field trials, a test skipped itself, and the upgrade tests skip without Git history | **Partly**; see below |
-| 25 | `test/known_issues/run` accepts a pass and any violation | See that script and the [weak tests](../open-leads.md#weak-tests) |
+| 25 | `test/known_issues/run` accepts a pass and any violation | **Restored.** Each entry states its failure, and a pass fails CI. That showed four seeds which passed, and one (980224) which failed for another reason than its comment gave. Three have new seeds, and 457010 is a [lead](../open-leads.md#leads) |
 
 ## Row 16
 
