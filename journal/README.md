@@ -633,3 +633,9 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [After a restore, a withdrawal and a repeated scan did not meet](bugs/bug-withdrawal-across-a-restore.md)
 - [A camera's doubted images stayed unscanned without a fault](bugs/bug-camera-doubted-images.md)
 - [A small flow window stayed small on a narrow mesh](bugs/bug-small-window-starves-on-a-narrow-mesh.md)
+- [Bug 681: tests and checkers had been weakened until they passed](bugs/bug-681-weakened-tests.md)
+- [Four unexplained results of an independent test of the core](bugs/bug-leads-of-the-core-test.md)
+- [A CASEVAC request had no alarm, pin or banner](bugs/bug-new-casevac-without-alarm.md)
+- [TAK's repetition of a moved marker undid a later text](bugs/bug-rounded-repetition-undoes-a-text.md)
+- [An edit of a marker's text gave a private position to all hands](bugs/bug-text-edit-spreads-a-position.md)
+- [Three independent tests at d6548b79](independent-tests-at-d6548b79.md)

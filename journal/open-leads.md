@@ -1,30 +1,7 @@
 # Open bugs' causes, and leads that were not tried
 
-[Known issues](../docs/known-issues.md) describes each open bug, and its test has the steps. This page adds the causes and the finders' proposals, none of which was built.
-The "Open" part of each file in [bugs/](bugs) has what that fix left. Paths are under `internal/`.
-
-## Open finds
-
-**From an independent test of the mission log**
-
-| Bug | Cause | Proposal |
-|---|---|---|
-
-**From independent tests of the clients and connectors**
-
-| Bug | Cause | Proposal |
-|---|---|---|
-
-**From an independent test of the operator's tools**
-
-| Bug | Steps and cause | Proposal |
-|---|---|---|
-| A spare locks a rescuer out | Enroll and install a spare, restore an earlier `mission/`, publish, enroll a rescuer, and switch the spare on. `identity.findNextID` issues the ID again, and an ID with two certificates is revoked. The rescuer's mayday gets 403 | Offer a way to skip IDs after a restore |
-
-**From independent tests of delivery, and a new user's trial**
-
-| Bug | Cause | Proposal |
-|---|---|---|
+[Known issues](../docs/known-issues.md) describes each open bug, and its test has the steps. The "Open" part of each file in [bugs/](bugs) has its cause, and what a fix left.
+This page has the leads; those of the tests of fixes are at the end of the files `check-of-*.md`. Paths are under `internal/`.
 
 ## Leads
 
@@ -80,8 +57,9 @@ Unless a line says otherwise, these come from reading the code of 843f9177, and 
 
 - Handhelds of a crowd [fail to join a drone](bugs/bug-624-crowd.md#open) for up to 19 s.
 - Recovery seed 13188 [relapses a minute after it has recovered](recovery-search.md), which may be another stable state.
-- No independent test has tried the new flow window, the key broadcast, the failure reports, the later refusal or the yielding repeats. A busy host [checks only a fifth of its scans](bugs/bug-673-processor-time.md).
-- Nobody has timed the revocation of a drone at the peak load, or run the key broadcast beside 843f9177.
+- No independent test has tried the kernel's failure reports. A busy host [checks only a fifth of its scans](bugs/bug-673-processor-time.md).
+- Nobody has timed the revocation of a drone at the peak load. The [unreachable handheld](large-after-the-overload-fixes.md) was traced and fixed in the simulator, but `large.yaml` has not run on real processes since.
+- The field trials `long_stalls` and `short_stalls` [failed on a loaded host](bugs/bug-681-weakened-tests.md#row-24), and were not run on an idle one. `simulate --seed 5131` once reordered messages after an image was put back by hand.
 - A picture had one copy 5 s after a drone was lost, in Wi-Fi seed 457010 of 843f9177. That seed now passes, and its cause was never found.
 
 ## Weak tests

@@ -14,3 +14,6 @@ The bugs of f086509 came with 230 scripts, which are not in this repository. Thr
 A7 first accepted a text that was never assigned, and a second copy of a part. It now rejects both of that reader's doctored records. A14 accepts any value of the added field.
 
 `mixed_load` also requires the exit status 0 after every SIGTERM. A drone now exits with 1 after an incomplete hand-over, so that rule fails for such a stop. The script's default run had none, and the rule is unchanged.
+
+**A fourth script** requires `nobody_found` for a TIFF without a height before its own check: `watch_skips_new_image_with_same_metadata`. That answer is [bug 634](bugs/bug-634-nobody-without-a-search.md#a-file-without-a-height), so both cannot hold, and the script now ends with an error.
+A copy that expects `inconclusive` there passes. The scripts on damaged files without a height now pass trivially, so their Go tests compare the verdict apart from the resolution.

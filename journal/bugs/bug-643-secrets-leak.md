@@ -1,6 +1,6 @@
 # 643: Other programs could read secrets, and a password was printed
 
-**Found by** independent tests of access rights and of administration. The link in a backup is in [653](bug-653-backup-and-restore.md).
+**Found by** independent tests of access rights and of administration. The link in a backup is in [653](bug-653-incomplete-backup-or-restore.md).
 
 | How it showed | Cause | Fix |
 |---|---|---|

@@ -16,4 +16,4 @@ The finder proposed the streams' check of timestamps. It would also flag each so
 **MPEG-4 Part 2** numbers no frames, so its files get the streams' check of timestamps after all: a step of over 1.5 intervals before a frame that is no key frame. A pause before the encoder is flagged too,
 which is the safer error. `vop_rounding_type` alternates in some encoders, but could show only an odd number of lost frames. A loss among the first five frames, or with new timestamps, is not seen.
 
-**Open.** A loss of a multiple of the modulus of `frame_num`, often 16 reference frames, or of one fewer, is not seen. H.265 decoders report a missing reference themselves. Other codecs are not checked.
+**Open.** A loss of a multiple of the modulus of `frame_num`, often 16 reference frames, or of one fewer, is not seen. H.265 decoders report a missing reference themselves. MPEG-4 Part 2 is [checked by its timestamps](bug-camera-leads.md), and other codecs are not, nor is H.264 that allows gaps in `frame_num`.
