@@ -19,4 +19,6 @@ so the smallest grows most slowly: from 6 to 12 in 18 s, although the load of it
 | `wifi-overload`, seed 24301, with a drain of 5 s: jobs on time before the surge, and from 3 s after it | 99.7%; 96.6% | **98.3%**; 97.7% |
 | The same: messages delivered of 88,860 | 33,262 | **31,080** |
 
+With its whole drain, that run delivers every message, with a p99 of 130 s.
+
 **Open.** The gain is small, and as many seeds fail as before. The collapse itself remains: the large windows overshoot before far receipts return. The last three rows are single runs.
