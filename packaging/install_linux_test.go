@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -40,6 +41,7 @@ func TestInstallationLetsTheServiceWriteToItsDataDirectory(t *testing.T) {
 		"# data_directory: /mnt/old\ndata_directory: state\n": "/etc/swarmnet/state",
 		"data_directory :\t/mnt/ssd\t\n":                      "/mnt/ssd",
 		"data_directory: /mnt/c,d\n":                          "/mnt/c,d",
+		"data_directory: /home/pi/data":                       "/home/pi/data",
 		"store_mb: 9000":                                      "/etc/swarmnet/data",
 	} {
 		directory := createInstallationFiles(t, map[string]string{"export/addresses.ip": "", "export/drone.yaml": config, "card/etc/swarmnet/addresses.ip": ""})
@@ -49,6 +51,7 @@ func TestInstallationLetsTheServiceWriteToItsDataDirectory(t *testing.T) {
 		dropIn, err := os.ReadFile(dropInPath)
 		require.NoError(t, err)
 		require.Contains(t, string(dropIn), fmt.Sprintf("ReadWritePaths=%q\n", expected), config)
+		require.Equal(t, strings.HasPrefix(expected, "/home/"), strings.Contains(string(dropIn), fmt.Sprintf("ProtectHome=tmpfs\nBindPaths=%q\n", expected)), config)
 		require.DirExists(t, filepath.Join(directory, "card", expected))
 
 		require.NoError(t, os.WriteFile(filepath.Join(directory, "export/drone.yaml"), []byte("data_directory: /var/lib/swarmnet"), 0o600))
@@ -60,7 +63,7 @@ func TestInstallationLetsTheServiceWriteToItsDataDirectory(t *testing.T) {
 
 func TestInstallationRefusesADataDirectoryThatItCannotPrepare(t *testing.T) {
 	for config, expected := range map[string]string{
-		"data_directory: /home/pi/data":    "cannot use the data_directory /home/pi/data",
+		"data_directory: /etc/swarmnet":    "cannot use the data_directory /etc/swarmnet",
 		"data_directory:\n  /mnt/ssd\n":    "on the line of the key",
 		"data_directory: >-\n  /mnt/ssd\n": "on the line of the key",
 	} {
