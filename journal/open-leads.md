@@ -75,4 +75,4 @@ An audit of 843f9177 found these. [Bug 681](bugs/bug-681-weakened-tests.md) has 
 
 | Test | Seen | Tried |
 |---|---|---|
-| `console.TestRandomHistoriesConverge` | In 1 of 708 histories, a rescuer showed two sightings apart that the fold merges | Nothing yet. [A seed does not repeat its history](flaky-tests.md#open) |
+| `console.TestRandomHistoriesConverge` | A stored withdrawn finding differed from the fold once, and seed 2561 shows two assignees as one | [Five other differences from the fold are fixed](flaky-tests.md#stored-incidents-that-differed-from-the-fold). A seed now repeats its history |

@@ -38,6 +38,9 @@ Every surviving disk, request and packet is the same in both. A's incident must 
 Continuing nobody would be wrong after every single lost disk: the assignee would go to the old position, and the sender could not cancel. Continuing the only known holder is wrong only after two lost disks and a reused callsign, so that rule stays.
 Seeds 59001271 and 59002073 of the random histories each showed another person's position once. By their logs, an image with an unidentified person's mayday was put back after a second lost disk, and that person was taken for the only known holder, who came later.
 The proof does not cover a pairing of B that a post has but the handheld still lacks. Waiting for a post there would make the first history wrong for as long as none is in reach.
+That case is open (`…WrongHolderOutOfReachOfAPost`), and no fix was tried. A handheld completes a cancellation when the old mayday arrives, so a wait would also have to repeat those steps at the end of the catch-up.
+The image is a third case (`…ALaterHolderAfterAnImage`): the restored intent of the first mayday sends its position as that of the later holder.
+The random histories pair only a callsign's first holder with `same_person`, so they cannot reach the proven case, and their oracle excuses none of the three.
 
 ## Open
 
