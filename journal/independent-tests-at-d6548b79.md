@@ -17,6 +17,6 @@ The checker of recorded histories flagged three rules in four of seven runs; [th
 **The tests of the fixes** found 26 further problems, of which 9 were regressions from those fixes:
 [keys and imports](check-of-key-import-and-pairing-fixes.md), [flags and backlogs](check-of-flags-and-backlog-fixes.md), [clients and cameras](check-of-client-and-camera-fixes.md),
 [moves and adoption](check-of-move-and-adoption-fixes.md), [jobs and the directory](check-of-job-and-directory-fixes.md), and [pages](check-of-page-and-telemetry-fixes.md).
-Nobody has tested those testers' own fixes, nor the [camera's leads](bugs/bug-camera-leads.md), the [core's leads](bugs/bug-leads-of-the-core-test.md) or the [small window](bugs/bug-small-window-starves-on-a-narrow-mesh.md).
+Nobody has tested those testers' own fixes, nor the [camera's leads](bugs/bug-camera-leads.md), the [fixes from random histories](flaky-tests.md), the [core's leads](bugs/bug-leads-of-the-core-test.md) or the [small window](bugs/bug-small-window-starves-on-a-narrow-mesh.md).
 
 **A check of our own was wrong too.** `TestRecordedFlights` failed only where the sample data lies beside the repository, and every clean clone that had run CI lacked it. A clone for CI needs that data beside it.
