@@ -20,3 +20,5 @@ The checker of recorded histories flagged three rules in four of seven runs; [th
 Nobody has tested those testers' own fixes, nor the [camera's leads](bugs/bug-camera-leads.md), the [fixes from random histories](flaky-tests.md), the [core's leads](bugs/bug-leads-of-the-core-test.md) or the [small window](bugs/bug-small-window-starves-on-a-narrow-mesh.md).
 
 **A check of our own was wrong too.** `TestRecordedFlights` failed only where the sample data lies beside the repository, and every clean clone that had run CI lacked it. A clone for CI needs that data beside it.
+
+**The earlier bugs' scripts** ran once each near 06fa49d9, without their controls: 409 of 411 passed. One showed a regression of the installer, which is fixed, and the other [expects an answer that is a bug](replaced-scripts.md).
