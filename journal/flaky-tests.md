@@ -93,3 +93,8 @@ The tests of `internal/ui/tak` ran seven times, and the latest tests of seven pa
 - The `select` of `incident.Log.followChanges` still chooses at random among ready cases. No test checks that seeds repeat, because it would fail on such a choice.
 - An event that a *running* post has not yet written is in no comparison either. That matters only if its disk stalls for the whole restart of the peer.
 - With syncs of 3 s, the four alerts of `TestEachAlertOfALostDiskCanBeCancelled` did not reach the post within 70 s, before any restore. The cause was not examined.
+
+## A key before its picture was complete
+
+`findings.test.js` failed once on an idle host: after "n" and an undo, another tile was current. The console ignores "n" until the tile's image is `complete`, and the test waited only for its width, so the undo would take back the previous verdict.
+`expectDecoded` now waits for both. That cause is inferred from the code; six repeats before the change passed.

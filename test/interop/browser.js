@@ -57,7 +57,8 @@ export function expectUncovered(locator) {
   }));
 }
 
-export const expectDecoded = (image) => waitUntil(`${image} is decoded`, () => image.evaluate((element) => element.naturalWidth > 0));
+// An image has its width before it is complete, and the console counts only a complete one as seen.
+export const expectDecoded = (image) => waitUntil(`${image} is decoded`, () => image.evaluate((element) => element.complete && element.naturalWidth > 0));
 
 // expectSound waits until the page has played the named sound.
 export function expectSound(page, name) {
