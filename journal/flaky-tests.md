@@ -94,7 +94,9 @@ The tests of `internal/ui/tak` ran seven times, and the latest tests of seven pa
 - An event that a *running* post has not yet written is in no comparison either. That matters only if its disk stalls for the whole restart of the peer.
 - With syncs of 3 s, the four alerts of `TestEachAlertOfALostDiskCanBeCancelled` did not reach the post within 70 s, before any restore. The cause was not examined.
 
-## A key before its picture was complete
+## A tile's label during an undo
 
-`findings.test.js` failed once on an idle host: after "n" and an undo, another tile was current. The console ignores "n" until the tile's image is `complete`, and the test waited only for its width, so the undo would take back the previous verdict.
-`expectDecoded` now waits for both. That cause is inferred from the code; six repeats before the change passed.
+`findings.test.js` failed once in CI on an idle host, and once in 48 repeats. After "n" and an undo, the tile reads "75% Closed: not a person · 0.jpg" until the undo is confirmed, and the test found its tile by "% 0.jpg".
+With both requests delayed, the former test fails with CI's error, and one that allows for the status passes. It still requires the finding to end open, as a person. No second reader has checked that change.
+
+My first guess was that the key came before the picture was `complete`, which the console requires. No repeat showed that, but `expectDecoded` now waits for it too.

@@ -55,7 +55,7 @@ test("judges a page of crops with one key each, and undoes a verdict", async () 
   await pressButton(page, "Review findings");
   await expectText(page, "60 to review");
   const judgeFinding = async (index, key) => {
-    const images = page.locator(".tile[aria-current=true]", { hasText: new RegExp(`% ${index}\\.jpg`) }).getByRole("img");
+    const images = page.locator(".tile[aria-current=true]", { hasText: new RegExp(`% (.* )?${index}\\.jpg`) }).getByRole("img"); // it names the status "closed" until an undo is confirmed
     for (const image of [images.first(), images.last()]) await expectDecoded(image);
     assert.equal(await images.count(), index === 1 ? 2 : 1); // one for each sighting
     await page.keyboard.press(key);
